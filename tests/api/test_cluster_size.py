@@ -160,3 +160,30 @@ def test_entry_node_that_is_drained_just_after_its_replacement_started_is_not_mi
     cluster.drain_machine(cluster.entries[0])
     cluster.world.run_for(6)
     assert [cluster.get_view(index).problems for index in range(3)] == [[]] * 3
+
+
+def declare_size(entry, pipeline_count, entry_count=None):
+    entry.node.size_setting.declare_size(pipeline_count, entry_count, entry.node.environment.clock.get_unix_time())
+
+
+def test_a_declared_size_makes_scaling_in_no_fault_and_outlasts_a_restart(cluster):
+    start_cluster(cluster, 3, entry_count=4)
+    declare_size(cluster.entries[1], 1, 3)
+    cluster.world.run_for(2)
+    assert cluster.list_expected_counts() == [3] * 4
+    lost_stages = [cluster.find_holder(2, index) for index in range(3)] + [cluster.find_holder(1, 0)]
+    for machine in [*lost_stages, cluster.entries[3]]:
+        machine.process.kill()
+    cluster.world.run_for(30)
+    assert cluster.get_view().health == "healthy" and "1 vacant stage" in cluster.get_view().problems[0].message
+    for entry in (entries := cluster.entries):
+        entry.process.kill()
+    for entry in entries:
+        cluster.start_entry(entry.disk, host=entry.host)
+    cluster.world.run_for(25)
+    assert cluster.list_expected_counts() == [1] * 3
+    declare_size(cluster.entries[2], 4)
+    assert "stagewire resize" in cluster.wait_for_problem("Missing entirely: 2 of 4 pipelines").remedy
+    declare_size(cluster.entries[0], None)
+    cluster.world.run_for(3)
+    assert cluster.list_expected_counts() == [2] * 3  # With the vacant one.

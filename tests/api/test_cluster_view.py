@@ -26,8 +26,8 @@ from tests.support.pipelines import start_streams
 class ObservedCluster(SimulatedCluster):
     """Each entry node has the reporter that its HTTP server would create."""
 
-    def __init__(self):
-        super().__init__()
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
         self.reporters, self.latencies = {}, {}
         self.start_callbacks.append(self._create_reporter)
 

@@ -6,6 +6,7 @@ from stagewire.api.cluster_view.routes import describe_route
 from stagewire.membership import MembershipSettings
 from stagewire.node.seed_file import SeedFile, get_default_state_directory
 from stagewire.testing.simulation.links import LinkConditions
+from stagewire.testing.simulation.routers import Router
 from tests.api.test_cluster_view import ObservedCluster
 from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.networks import hide_hosts
@@ -133,3 +134,15 @@ def test_node_joins_a_seed_that_becomes_reachable_after_both_were_isolated(clust
     cluster.world.run_for(delay_s)
     cluster.network.heal()
     cluster.wait_until(lambda: stage.node.membership.has_peers, timeout_s=3)
+
+
+def test_status_follows_a_router_to_its_new_address(cluster):
+    cluster.network.routers.add_host(router := Router("198.51.100.1"), "stage-0")
+    cluster.start()
+    cluster.world.run_for(5)
+    router.public_host = "198.51.100.2"
+    rule = cluster.network.add_conditions(LinkConditions(rejects_tcp=True), "stage-0")  # Ends its connections.
+    cluster.world.run_for(2)
+    cluster.network.remove_rule(rule)
+    cluster.world.run_for(15)
+    assert {member.route.gateway_host for member in cluster.get_view().members} == {None, "198.51.100.2"}

@@ -104,6 +104,7 @@ class ScriptedService:
         self.has_majority = True
         self.cluster_keys = ClusterKeys((b"first",))
         self.log = ScriptedLog()
+        self.demand = None
         self.segment_store = ScriptedSegmentStore()
         self.attached_clients = AttachedClients()
         self._finish_callbacks = []
@@ -196,6 +197,7 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
     context = ApiContext(
         service=service,
         dispatcher=SimpleNamespace(
+            views={},
             describe_pipelines=list,
             count_ready_pipelines=int,
             recent_failovers=[],

@@ -33,8 +33,8 @@ class ConstantBackend(SyntheticBackend):
         return ConstantStage(self._config, stage_index)
 
 
-def create_cluster(seed=0, config=None):
-    cluster = SimulatedCluster(seed, config or Config())
+def create_cluster(seed=0, config=None, cluster_type=SimulatedCluster):
+    cluster = cluster_type(seed, config or Config())
     cluster.create_backend = lambda _: ConstantBackend(cluster.config.model)
     return cluster
 

@@ -1,7 +1,7 @@
 """The parts of an entry node that the HTTP API serves."""
 
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from stagewire.api.authentication import Authenticator
@@ -9,6 +9,7 @@ from stagewire.config import Config
 from stagewire.entry.scheduler import Dispatcher, ServedModel
 from stagewire.entry.segment_store import SegmentStore
 from stagewire.entry.service import EntryService
+from stagewire.entry.size_setting import SizeSetting
 from stagewire.entry.tenancy.peer_exchange import PeerExchange
 from stagewire.membership import Membership
 from stagewire.transport.keys import ClusterKeys
@@ -31,3 +32,4 @@ class ApiContext:
     get_cluster_keys: Callable[[], ClusterKeys]
     config_path: Path | None = None
     data_directory: Path | None = None
+    size_setting: SizeSetting = field(default_factory=SizeSetting)

@@ -1,6 +1,7 @@
 """Logs the code and the field of each error response. Its message is omitted, because it may quote the body."""
 
 import re
+from http import HTTPStatus
 
 from aiohttp import web
 
@@ -21,6 +22,8 @@ class RefusalLog:
         self._log = RateLimitedLog(environment)
 
     def record_refusal(self, request: web.Request, error: ApiError) -> None:
+        if error.status == HTTPStatus.INTERNAL_SERVER_ERROR:  # It has an event of its own.
+            return
         resource = request.match_info.route.resource
         path = resource.canonical if resource else _match_text(_PATH_PATTERN, request.path)
         self._log.count_event(

@@ -15,6 +15,7 @@ COMMAND_SUMMARIES = {
     "keygen": "Print a new cluster key or API key.",
     "status": "Show a cluster's state and problems.",
     "drain": "Move a node's work elsewhere and stop it.",
+    "resize": "Set the expected numbers of pipelines and entry nodes.",
     "forget": "Continue without entry nodes that are gone for good.",
     "backup": "Copy the data directory of a running or stopped entry node.",
     "chat": "Chat with a cluster in the terminal.",

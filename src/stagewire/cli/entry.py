@@ -97,6 +97,7 @@ def _create_api_context(
         get_cluster_keys=lambda: get_cluster_keys(node.environment),
         config_path=config_path.absolute() if config_path else None,
         data_directory=data_directory,
+        size_setting=node.size_setting,
     )
 
 

@@ -6,12 +6,11 @@ from typing import Annotated
 import typer
 
 from stagewire.cli.node_options import parse_seeds
-from stagewire.cli.operator_calls import open_operator_environment, resolve_address
+from stagewire.cli.operator_calls import call_entry_node
 from stagewire.errors import UsageError
-from stagewire.node.control import ControlError, ForgetFinished, ForgetStores, FoundMember, call_node
+from stagewire.node.control import ControlError, ForgetFinished, ForgetStores
 from stagewire.transport.address import parse_address
 from stagewire.transport.environment import run_event_loop
-from stagewire.transport.interface import Address
 
 FORGET_TIMEOUT_S = 60.0
 STORE_ID_PATTERN = "[0-9a-f]{16}"  # Format 1 saved no addresses, so `status` names its stores by id.
@@ -31,7 +30,8 @@ def run_forget(
         if not re.fullmatch(STORE_ID_PATTERN, address):
             parse_address(address)
     try:
-        reply = run_event_loop(_forget_stores(list(dict.fromkeys(addresses)), parse_seeds(seeds)))
+        request = ForgetStores(list(dict.fromkeys(addresses)))
+        reply = run_event_loop(call_entry_node(parse_seeds(seeds), request, ForgetFinished, FORGET_TIMEOUT_S))
     except ControlError as error:
         raise SystemExit(f"error: {error}") from error
     for address, group_count in reply.group_counts.items():
@@ -40,25 +40,3 @@ def run_forget(
         raise UsageError("; ".join(reply.errors))
     if reply.missing_addresses:
         raise SystemExit(f"error: some groups still lack a majority, without {', '.join(reply.missing_addresses)}")
-
-
-async def _forget_stores(addresses: list[Address], seeds: list[Address]) -> ForgetFinished:
-    errors, candidates = [], list(seeds)
-    async with open_operator_environment() as environment:
-        for candidate in candidates:  # A stage node adds an entry node.
-            try:
-                _, reply = await call_node(
-                    environment.network,
-                    await resolve_address(candidate),
-                    None,
-                    ForgetStores(addresses),
-                    FORGET_TIMEOUT_S,
-                )
-            except ControlError as error:
-                errors.append(error)
-                continue
-            if isinstance(reply, ForgetFinished):
-                return reply
-            if isinstance(reply, FoundMember) and reply.member and reply.member.address not in candidates:
-                candidates.append(reply.member.address)
-    raise errors[0] if errors else UsageError("the nodes in --seeds know no live entry node: start one")

@@ -20,8 +20,10 @@ LISTED_EVENT_COUNT = 5
 _HEALTH_STYLES = {"healthy": "bold green", "degraded": "bold yellow", "down": "bold red"}
 _SEVERITY_STYLES = {"critical": "red", "warning": "yellow", "notice": "cyan"}
 _STAGE_SYMBOLS = {"unresponsive": ("?", "yellow"), "failed": ("!", "red"), "blocked": ("~", "magenta")}
+_SLOW_SYMBOL = "s", "yellow"
+_BOTTLENECKS = {"tokens": "output tokens", "prompts": "prompts", "kv_memory": "KV memory"}
 _ALIVE_SYMBOL, _VACANT_SYMBOL = ("#", "green"), (".", "red")
-_LEGEND = "Stages: # alive, ? no answer, ! cannot work, ~ blocked link, . vacant"
+_LEGEND = "Stages: # alive, s slow, ? no answer, ! cannot work, ~ blocked link, . vacant"
 _MEMBER_FIELDS = ("node_id", "address", "role", "name", "site", "version", "fingerprint")
 
 Json = dict[str, Any]
@@ -74,6 +76,8 @@ def render_view(view: Json, lists_all_members: bool) -> RenderableType:
     if "health" not in view:
         raise UsageError("the entry node runs an older release: use that release's `stagewire status`, or --json")
     sections: list[RenderableType] = [_render_summary(view), Text(_summarize_activity(view["activity"]))]
+    if load := view.get("load"):
+        sections.insert(1, Text(_summarize_load(load)))
     if kv_cache := view.get("kv_cache"):
         sections.append(Text(summarize_kv_cache(kv_cache)))
     for problem in view["problems"]:
@@ -84,7 +88,9 @@ def render_view(view: Json, lists_all_members: bool) -> RenderableType:
     if view["pipelines"]:
         sections += ["", _render_pipelines(view), Text(_LEGEND, "dim")]
     hidden_states = () if lists_all_members else ("serving", "spare", "left")
-    if members := [member for member in view["members"] if member["state"] not in hidden_states]:
+    if members := [
+        member for member in view["members"] if member["state"] not in hidden_states or member.get("slowness")
+    ]:
         sections += ["", _render_members(members)]
     if view["events"]:
         sections += ["", _render_events(view["events"][:LISTED_EVENT_COUNT])]
@@ -116,6 +122,13 @@ def _describe_models(view: Json) -> str:
     )
 
 
+def _summarize_load(load: Json) -> str:
+    utilization = "-" if load["utilization"] is None else f"{load['utilization']:.0%}"
+    bottleneck = f", mostly by {_BOTTLENECKS[load['bottleneck']]}" if load["bottleneck"] else ""
+    needed = f"Pipelines needed: {load['pipelines_needed']} (for at most {load['target_utilization']:.0%})."
+    return f"Utilization: {utilization}{bottleneck}. {needed}"
+
+
 def _summarize_activity(activity: Json) -> str:
     latencies = (
         f" {label}: {quantiles['median'] * 1000:.0f} ms, p99 {quantiles['p99'] * 1000:.0f} ms."
@@ -139,7 +152,12 @@ def summarize_kv_cache(cache: Json) -> str:
 
 
 def _render_pipelines(view: Json) -> Table:
-    symbols = {member["node_id"]: _STAGE_SYMBOLS.get(member["state"], _ALIVE_SYMBOL) for member in view["members"]}
+    symbols = {
+        member["node_id"]: _STAGE_SYMBOLS.get(
+            member["state"], _SLOW_SYMBOL if member.get("slowness") else _ALIVE_SYMBOL
+        )
+        for member in view["members"]
+    }
     table = _create_table("PIPELINE", "STATE", "STAGES", "STREAMS", "TOKEN TIME", "EPOCH", "REASON")
     # Pipelines that are not ready come first, so that they are visible in a terminal with fewer rows than pipelines.
     for pipeline in sorted(view["pipelines"], key=lambda pipeline: (pipeline["ready"], pipeline["pipeline"])):
@@ -158,7 +176,8 @@ def _render_pipelines(view: Json) -> Table:
 def _render_members(members: list[Json]) -> Table:
     table = _create_table("NODE ID", "ADDRESS", "ROLE", "NAME", "SITE", "VERSION", "FINGERPRINT", "ROUTE", "STATE")
     for member in sorted(members, key=lambda member: (member["role"], member["name"] or "", member["address"])):
-        table.add_row(*(member[key] or "-" for key in _MEMBER_FIELDS), _describe_route(member), member["description"])
+        state = member["description"] + (f", slow: {member['slowness']}" if member.get("slowness") else "")
+        table.add_row(*(member[key] or "-" for key in _MEMBER_FIELDS), _describe_route(member), state)
     return table
 
 

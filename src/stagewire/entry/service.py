@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from stagewire.actor import ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.demand import DemandMeter
 from stagewire.entry.errors import (
     EntryError,
     OutageError,
@@ -51,6 +52,8 @@ class EntryService:
         self._resumer = Resumer(self.actor, self._state_factory, self.attached_clients)
         self._retention_s = config.entry.retention_s
         self._accepted_count = 0
+        self.demand = DemandMeter(system.environment.clock)
+        self.subscribe_finished(self.demand.record_finish)
 
     @property
     def store_id(self) -> str:
@@ -135,6 +138,7 @@ class EntryService:
         if record.request_id not in self._drivers:  # Otherwise a concurrent retry runs it.
             state = self._state_factory.create_state(record)
             driver = self._table.start_driver(record, state, Checkpoint(), Phase.ACCEPTING)
+            self.demand.record_acceptance(record, driver.uncached_count)
         try:
             with driver.expect_client() if driver else nullcontext():
                 stored = await self.log.create_request(location, encode_record(record))
@@ -158,6 +162,7 @@ class EntryService:
         try:
             await self._dispatcher.reserve_capacity(record, len(self.log.stores.responsive_peers) + 1)
         except OverloadedError as error:
+            self.demand.record_refusal(record)
             with suppress(UnavailableError):
                 if self.log.has_majority(record.request_id):
                     if isinstance(error, OutageError):  # A pipeline counts as silent long before a store does.

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from stagewire.entry.size_setting import DeclaredSize, SizeSetting
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
@@ -52,7 +53,27 @@ class ForgetFinished(msgspec.Struct, tag=True):
     missing_addresses: list[Address]  # Of the groups that still have no majority.
 
 
-ControlMessage = FindMember | FoundMember | StartDrain | DrainDelayed | DrainFinished | ForgetStores | ForgetFinished
+class DeclareSize(msgspec.Struct, tag=True):
+    """A stage node replies as to `ForgetStores`."""
+
+    changes: dict[str, int | None]  # By field of `DeclaredSize`.
+
+
+class SizeDeclared(msgspec.Struct, tag=True):
+    size: DeclaredSize
+
+
+ControlMessage = (
+    FindMember
+    | FoundMember
+    | StartDrain
+    | DrainDelayed
+    | DrainFinished
+    | ForgetStores
+    | ForgetFinished
+    | DeclareSize
+    | SizeDeclared
+)
 _decoder: msgspec.msgpack.Decoder[ControlMessage] = msgspec.msgpack.Decoder(ControlMessage)
 
 
@@ -88,6 +109,7 @@ class ControlServer:
         self.drain_requested = asyncio.Event()
         self.forget_stores: Callable[[list[Address]], Awaitable[ForgetFinished]] | None = None  # On an entry node.
         self.limit_stream_wait: Callable[[float], None] = lambda timeout_s: None  # Likewise.
+        self.size_setting: SizeSetting | None = None  # Likewise.
         self._forget_tasks: set[asyncio.Task[None]] = set()
         self._membership = membership
         self._registry = registry
@@ -110,6 +132,9 @@ class ControlServer:
             if request.stream_timeout_s is not None:
                 self.limit_stream_wait(request.stream_timeout_s)
             self._drain_task = self._drain_task or asyncio.create_task(self._request_drain())
+        elif isinstance(request, DeclareSize):
+            connection.send_frame(msgspec.msgpack.encode(self._declare_size(request)))
+            connection.close()
         elif isinstance(request, ForgetStores):
             self._forget_tasks.add(task := asyncio.create_task(self._answer_forget(connection, request)))
             task.add_done_callback(self._forget_tasks.discard)
@@ -131,13 +156,24 @@ class ControlServer:
         for connection in self._drain_waiters:
             connection.send_frame(msgspec.msgpack.encode(reply))
 
-    async def _answer_forget(self, connection: Connection, request: ForgetStores) -> None:
-        members = self._membership.get_members()
-        entries = (member for member in members if member.role == ENTRY_ROLE and member.status is MemberStatus.ALIVE)
-        try:
-            reply = (
-                await self.forget_stores(request.addresses) if self.forget_stores else FoundMember(next(entries, None))
+    def _find_entry_node(self) -> FoundMember:
+        entries = self._membership.get_members(ENTRY_ROLE)
+        return FoundMember(next((member for member in entries if member.status is MemberStatus.ALIVE), None))
+
+    def _declare_size(self, request: DeclareSize) -> ControlMessage:
+        if (setting := self.size_setting) is None:
+            return self._find_entry_node()
+        if changes := request.changes:
+            setting.declare_size(
+                changes.get("pipeline_count", setting.size.pipeline_count),
+                changes.get("entry_count", setting.size.entry_count),
+                self._membership.environment.clock.get_unix_time(),
             )
+        return SizeDeclared(setting.size)
+
+    async def _answer_forget(self, connection: Connection, request: ForgetStores) -> None:
+        try:
+            reply = await self.forget_stores(request.addresses) if self.forget_stores else self._find_entry_node()
             connection.send_frame(msgspec.msgpack.encode(reply))
         finally:
             connection.close()

@@ -10,6 +10,7 @@ from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.scheduler import Dispatcher, ModelSelector, load_models
 from stagewire.entry.segment_store import SegmentStore
 from stagewire.entry.service import EntryService
+from stagewire.entry.size_setting import SizeSetting
 from stagewire.entry.tenancy.peer_exchange import PeerExchange
 from stagewire.errors import UsageError
 from stagewire.membership import MembershipSettings
@@ -49,6 +50,7 @@ class EntryNode(Node):
         )
         self._drain = EntryDrain(self.service.actor)
         self.control.forget_stores, self.control.limit_stream_wait = self.forget_stores, self._drain.limit_stream_wait
+        self.size_setting = self.control.size_setting = SizeSetting()
         self.exchange = PeerExchange(self.system)
         self.segment_store = SegmentStore(self.system)
         self.planner = Planner(

@@ -87,14 +87,19 @@ def is_private_namespace(cache_namespace: str, request_id: str) -> bool:
     return request_id.startswith(cache_namespace)
 
 
-def can_admit_blocks(
-    cost: PipelineCost, free_count: int, block_count: int, priority: Priority = Priority.DEFAULT
-) -> bool:
-    """Return whether a pipeline with `free_count` unreserved blocks may take a new request of `block_count`.
+def count_admissible_blocks(cost: PipelineCost, block_count: int) -> float:
+    """Return the KV blocks that requests of `block_count` blocks may reserve on one pipeline.
 
     A stage evicts copies for its own blocks. So half of its capacity stays free, unless a replay would be in time.
     """
-    max_count = min(max(cost.kv_capacity / 2, count_replayable_blocks(cost, block_count)), cost.kv_capacity)
+    return min(max(cost.kv_capacity / 2, count_replayable_blocks(cost, block_count)), cost.kv_capacity)
+
+
+def can_admit_blocks(
+    cost: PipelineCost, free_count: int, block_count: int, priority: Priority = Priority.DEFAULT
+) -> bool:
+    """Return whether a pipeline with `free_count` unreserved blocks may take a new request of `block_count`."""
+    max_count = count_admissible_blocks(cost, block_count)
     max_count *= BATCH_MEMORY_FRACTION if priority is Priority.BATCH else 1.0
     return free_count >= cost.kv_capacity or cost.kv_capacity - free_count + block_count <= max_count
 

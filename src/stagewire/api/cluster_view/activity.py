@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from stagewire.api.cluster_view.events import MAX_REQUEST_EVENTS, RequestEvent, describe_failover, group_events
 from stagewire.api.cluster_view.kv_cache import CacheSampler
+from stagewire.api.cluster_view.load import Demand, DemandSampler
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError
 from stagewire.api.latency import BUCKET_BOUNDS_S, LatencyMetrics
@@ -39,6 +40,8 @@ class NodeActivity(msgspec.Struct, array_like=True):
     prompts: PromptCounts = msgspec.field(default_factory=PromptCounts)  # Of the last `PROMPT_WINDOW_S`.
     refusal_reason: str | None = None  # Of the latest prompt that `prompts.overloaded` counts.
     cache_token_counts: dict[str, int] = {}  # As in `CacheSampler`.
+    demand: Demand = msgspec.field(default_factory=Demand)
+    stall_share: float = 0.0  # Of the time since the previous sample, for which its timers were late.
 
 
 class Quantiles(msgspec.Struct):
@@ -56,6 +59,7 @@ class ClusterActivity(msgspec.Struct):
     first_token_s: Quantiles
     inter_token_s: Quantiles
     prompts: PromptCounts
+    utilization: float | None = None
 
 
 class _Sample(NamedTuple):
@@ -63,6 +67,7 @@ class _Sample(NamedTuple):
     token_count: int
     first_token_counts: list[int]
     inter_token_counts: list[int]
+    late_s: float
 
 
 class ActivitySampler:
@@ -77,7 +82,7 @@ class ActivitySampler:
         self._refusal_reason: str | None = None
         self._event_totals = [0] * len(_EVENT_PREDICATES)
         self._last_failover: object = None
-        self._cache_sampler = CacheSampler()
+        self._cache_sampler, self._demand_sampler = CacheSampler(), DemandSampler(context.service.demand)
 
     def record_refusal(self, error: OverloadedError | ApiError) -> None:
         if error.code in _KEY_LIMIT_CODES:
@@ -89,8 +94,11 @@ class ActivitySampler:
     def update_activity(self) -> None:
         latency, statistics = self._latency, self._context.get_statistics()
         bucket_counts = list(latency.first_token.bucket_counts), list(latency.inter_token.bucket_counts)
-        self._samples.append(_Sample(self._clock.now(), int(statistics["tokens_received_total"]), *bucket_counts))
+        token_count, late_s = int(statistics["tokens_received_total"]), statistics["event_loop_delay_seconds_total"]
+        previous = self._samples[-1] if self._samples else None
+        self._samples.append(_Sample(self._clock.now(), token_count, *bucket_counts, late_s))
         first, last = self._samples[0], self._samples[-1]
+        has_interval = previous is not None and last.time > previous.time
         self.prompt_totals.accepted = int(statistics["requests_accepted_total"])
         prompts = self._count_recent_prompts()
         events = [*self.activity.events, *map(describe_failover, self._pop_new_failovers())]
@@ -110,6 +118,8 @@ class ActivitySampler:
             prompts,
             self._refusal_reason if prompts.overloaded else None,
             self._cache_sampler.count_recent_tokens(statistics, last.time),
+            self._demand_sampler.measure_demand(token_count, last.time),
+            (late_s - previous.late_s) / (last.time - previous.time) if previous and has_interval else 0.0,
         )
 
     def _count_recent_prompts(self) -> PromptCounts:

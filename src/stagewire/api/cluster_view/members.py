@@ -50,6 +50,7 @@ class MemberView(msgspec.Struct):
     authority_expires_at: int | None = None  # Of a higher certificate in its chain, if that expires earlier.
     failed_reloads: list[str] = []  # The secrets whose file the node refused at its last SIGHUP.
     route: RouteView = msgspec.field(default_factory=RouteView)
+    slowness: str | None = None  # How it is much slower than its peers.
 
     @property
     def is_live(self) -> bool:

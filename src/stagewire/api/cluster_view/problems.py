@@ -5,11 +5,13 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from stagewire.api.cluster_view.credentials import find_credential_problems
+from stagewire.api.cluster_view.load_problems import find_load_problems
 from stagewire.api.cluster_view.members import MemberState, MemberView, label_member
 from stagewire.api.cluster_view.model_change import find_model_change_problems
 from stagewire.api.cluster_view.network_problems import find_network_problems
 from stagewire.api.cluster_view.phrases import format_count, format_list
 from stagewire.api.cluster_view.refusals import find_refusal_problems
+from stagewire.api.cluster_view.slow_nodes import find_slow_node_problems
 from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, Problem, Severity, StoreProblem
 from stagewire.api.cluster_view.vacancies import Vacancy, list_unfillable_vacancies
 from stagewire.api.health import explain_health_reason
@@ -62,6 +64,8 @@ def list_problems(snapshot: ClusterSnapshot) -> list[Problem]:
         *_find_outages(snapshot),
         *find_credential_problems(snapshot),
         *find_refusal_problems(snapshot),
+        *find_load_problems(snapshot),
+        *find_slow_node_problems(snapshot),
         *_find_member_problems(snapshot),
         *_find_vacancies(snapshot),
         *_find_pipeline_problems(snapshot),
@@ -103,7 +107,7 @@ def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         for stage, node_id in enumerate(pipeline.stages)
         if node_id is None
     ]
-    missing_count = max(snapshot.expected_pipeline_count, 1) - len(snapshot.pipelines)
+    missing_count = max(0, max(snapshot.expected_pipeline_count, 1) - len(snapshot.pipelines))
     member_digests = {member.node_id: member.fingerprint for member in snapshot.members}
     digests = {
         pipeline.pipeline: member_digests.get(node_id)
@@ -124,7 +128,15 @@ def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         listed_names = format_list([str(name) for name in names])
         sentences.append(f"{format_count(len(names), 'vacant stage')} in {pipelines}: {listed_names}.")
     unfillable = list_unfillable_vacancies(vacancies, snapshot.spares)
-    yield Problem("warning", " ".join(sentences), *_recommend_nodes(unfillable, snapshot))
+    if sum(pipeline.ready for pipeline in snapshot.pipelines) >= snapshot.expected_pipeline_count > 0:
+        yield Problem(
+            "notice", " ".join(sentences), "The expected pipelines are ready, so the remaining stages may stop."
+        )
+        return
+    remedy, command = _recommend_nodes(unfillable, snapshot)
+    if missing_count and snapshot.expected_pipeline_count:
+        remedy += " If the cluster should be smaller, run `stagewire resize`."
+    yield Problem("warning", " ".join(sentences), remedy, command)
 
 
 def _recommend_nodes(vacancies: Sequence[Vacancy], snapshot: ClusterSnapshot) -> tuple[str, str | None]:

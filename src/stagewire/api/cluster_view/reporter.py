@@ -13,16 +13,19 @@ from stagewire.api.cluster_view.activity import ActivitySampler, ClusterActivity
 from stagewire.api.cluster_view.capacity import ExpectedCount, Peak
 from stagewire.api.cluster_view.events import MAX_RECENT_EVENTS, Event, MemberEventLog
 from stagewire.api.cluster_view.kv_cache import KvCacheView, describe_kv_cache
+from stagewire.api.cluster_view.load import LoadEstimator, LoadView
 from stagewire.api.cluster_view.members import Condition, MemberState, MemberView, describe_member, find_entry_condition
 from stagewire.api.cluster_view.model_change import describe_model
 from stagewire.api.cluster_view.problems import list_problems
 from stagewire.api.cluster_view.request_history import RequestHistory
 from stagewire.api.cluster_view.size_file import SavedSize, SizeFile
-from stagewire.api.cluster_view.slow_nodes import add_slow_nodes
+from stagewire.api.cluster_view.slow_nodes import SlowNodeMonitor
 from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, ModelView, Problem, StoreProblem
 from stagewire.api.context import ApiContext
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.metrics import METRIC_PREFIX
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.size_setting import DeclaredSize
 from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
 from stagewire.pipeline.summary import PipelineSummary
@@ -41,6 +44,7 @@ class EntryReport(msgspec.Struct, array_like=True):
     history_started_at: float  # Unix seconds since which some entry node has always been running.
     store_problem: StoreProblem | None
     live_counts: dict[str, int] = {}  # Of the members that it knew with `peaks`, by role.
+    declared_size: DeclaredSize = DeclaredSize()
 
 
 class Totals(msgspec.Struct):
@@ -64,6 +68,7 @@ class ClusterView(msgspec.Struct):
     pipelines: list[PipelineSummary]
     models: list[ModelView]  # That of `[model]`, then that of `[previous_model]`, if any.
     kv_cache: KvCacheView
+    load: LoadView
 
 
 class ClusterReporter(Collector):
@@ -75,6 +80,10 @@ class ClusterReporter(Collector):
         self._model_digests = [compute_model_digest(model.backend.fingerprint) for model in context.models]
         self.sampler = ActivitySampler(context, latency)
         self._request_history = RequestHistory()
+        self._load_estimator, self._slow_nodes = (
+            LoadEstimator(context.config.entry),
+            SlowNodeMonitor(context.membership),
+        )
         self._member_events = MemberEventLog(context.membership, lambda: len(self._list_spares()))
         self._expected_counts = {
             STAGE_ROLE: ExpectedCount(context.config.model.stage_count),
@@ -85,7 +94,11 @@ class ClusterReporter(Collector):
         self._history_started_at = self._environment.clock.get_unix_time()
         self._size_file = size_file
         self._saved_size = size_file.load_size() if size_file else None
+        self._applied_size = DeclaredSize()
+        if self._saved_size is not None:
+            context.size_setting.merge_size(self._saved_size.declared)
         self._topic = context.exchange.register_topic("activity", EntryReport, self._build_report)
+        self._topic.subscribers.append(lambda report: context.size_setting.merge_size(report.declared_size))
         context.membership.subscribe(self._handle_member_change)
         self._count_entry_nodes()
 
@@ -99,10 +112,15 @@ class ClusterReporter(Collector):
         members = [
             describe_member(record, self._model_digests, conditions) for record in self._membership.get_members()
         ]
+        for member in members:
+            member.slowness = self._slow_nodes.reasons.get(member.node_id) if member.is_live else None
         models = [describe_model(model.backend, members, pipelines) for model in context.models]
         activities = self._collect_activities()
-        activity = self._sum_activities(activities)
+        activity, load = self._sum_activities(activities)
+        ready_count, declared = sum(pipeline.ready for pipeline in pipelines), context.size_setting.size
         expected_pipeline_count = max(self._expected_counts[STAGE_ROLE].count, len(pipelines))
+        if declared.pipeline_count is not None:
+            expected_pipeline_count = max(declared.pipeline_count, ready_count)
         snapshot = ClusterSnapshot(
             node_id=self._environment.node_id,
             config=context.config,
@@ -113,7 +131,7 @@ class ClusterReporter(Collector):
             pipelines=pipelines,
             spares=self._list_spares(),
             expected_pipeline_count=expected_pipeline_count,
-            expected_entry_count=self._expected_counts[ENTRY_ROLE].count,
+            expected_entry_count=declared.entry_count or self._expected_counts[ENTRY_ROLE].count,
             activity=activity,
             refusal_reason=max(activities, key=lambda item: item.prompts.overloaded).refusal_reason,
             health_reason=health_reason,
@@ -121,11 +139,12 @@ class ClusterReporter(Collector):
             | {self._environment.node_id: self._find_store_problem()},
             blocked_groups=context.service.log.list_blocked_groups(),
             drain_delay_reason=context.service.drain_delay_reason,
+            load=load,
         )
-        problems = add_slow_nodes(list_problems(snapshot), self._membership.get_members())
+        problems = list_problems(snapshot)
         stage_states = Counter(member.state for member in members if member.role == STAGE_ROLE)
         totals = Totals(
-            sum(pipeline.ready for pipeline in pipelines),
+            ready_count,
             expected_pipeline_count,
             len(self._list_live_nodes(ENTRY_ROLE)),
             {state: stage_states[state] for state in get_args(MemberState)},
@@ -144,11 +163,12 @@ class ClusterReporter(Collector):
             pipelines,
             models,
             describe_kv_cache((item.cache_token_counts for item in activities), pipelines),
+            load,
         )
 
     def collect(self) -> list[Metric]:
         view = self.describe_cluster()
-        expected_count = view.totals.expected_pipelines
+        expected_count, load, slow_count = view.totals.expected_pipelines, view.load, len(self._slow_nodes.reasons)
         severities = Counter(problem.severity for problem in view.problems)
         prompts = self.sampler.prompt_totals
         groups = self._context.service.log.list_blocked_groups()
@@ -157,6 +177,10 @@ class ClusterReporter(Collector):
             CounterMetricFamily(METRIC_PREFIX + "requests_limited", "Refusals by an API key's limit", prompts.limited),
             CounterMetricFamily(METRIC_PREFIX + "requests_overloaded", "Refusals by overload", prompts.overloaded),
             GaugeMetricFamily(METRIC_PREFIX + "pipelines_expected", "Pipelines before any crash", expected_count),
+            GaugeMetricFamily(METRIC_PREFIX + "pipelines_needed", "Pipelines for the load", load.pipelines_needed),
+            GaugeMetricFamily(METRIC_PREFIX + "cluster_utilization", "Demand over capacity", load.utilization),
+            GaugeMetricFamily(METRIC_PREFIX + "cluster_slowdown", "Token time over its idle value", load.slowdown),
+            GaugeMetricFamily(METRIC_PREFIX + "cluster_slow_nodes", "Nodes far slower than their peers", slow_count),
             _build_gauge(
                 "missing_store_groups", "Groups without a majority that lack a store", "address", blocked_counts
             ),
@@ -168,14 +192,18 @@ class ClusterReporter(Collector):
         clock, reports = self._environment.clock, self._topic.get_peer_reports()
         if reports and not self._has_adopted_peaks and not any(map(self._may_predate_drain, reports.values())):
             self._adopt_peaks(list(reports.values()))
+        self._apply_declared_size()
         self._record_pipeline_count(self._context.dispatcher.count_ready_pipelines())
         self._count_entry_nodes()
         self.sampler.update_activity()
-        self.history.append(self._sum_activities(self._collect_activities()))
+        self.history.append(self._sum_activities(self._collect_activities())[0])
+        stall_shares = {node_id: report.activity.stall_share for node_id, report in reports.items()}
+        stall_shares[self._environment.node_id] = self.sampler.activity.stall_share
+        self._slow_nodes.review_nodes(self._list_ready_views(), stall_shares)
         health_reason = self._context.check_health()
         peaks = {role: expected.get_peak(clock.now()) for role, expected in self._expected_counts.items()}
         if self._size_file is not None and self._has_adopted_peaks:
-            self._size_file.save_size(SavedSize(clock.get_unix_time(), peaks))
+            self._size_file.save_size(SavedSize(clock.get_unix_time(), peaks, self._applied_size))
         return EntryReport(
             self.sampler.activity,
             health_reason,
@@ -183,7 +211,22 @@ class ClusterReporter(Collector):
             self._history_started_at,
             self._find_store_problem(),
             {role: len(self._list_live_nodes(role)) for role in peaks},
+            self._applied_size,
         )
+
+    def _apply_declared_size(self) -> None:
+        """A count that returns to `auto` starts from the present size, and not from a peak that was given up."""
+        old, new = self._applied_size, self._context.size_setting.size
+        if old.pipeline_count != new.pipeline_count:
+            self._expected_counts[STAGE_ROLE] = ExpectedCount(self._context.config.model.stage_count)
+        if old.entry_count != new.entry_count:
+            self._expected_counts[ENTRY_ROLE] = ExpectedCount(1)
+        self._applied_size = new
+
+    def _list_ready_views(self) -> list[PipelineView]:
+        dispatcher = self._context.dispatcher
+        views = dispatcher.views.values()
+        return [view for view in views if view.is_ready and view.wiring.fingerprint in dispatcher.fingerprints]
 
     def _may_predate_drain(self, report: EntryReport) -> bool:
         """Such a report's peaks include a node whose drain this node will not count again."""
@@ -246,11 +289,17 @@ class ClusterReporter(Collector):
         self._request_history.record_activities(activities)
         return list(activities.values())
 
-    def _sum_activities(self, activities: Sequence[NodeActivity]) -> ClusterActivity:
-        return sum_activities(activities, self._request_history.failover_count, self._environment.clock.get_unix_time())
+    def _sum_activities(self, activities: Sequence[NodeActivity]) -> tuple[ClusterActivity, LoadView]:
+        load = self._load_estimator.estimate_load([item.demand for item in activities], self._list_ready_views())
+        total = sum_activities(
+            activities, self._request_history.failover_count, self._environment.clock.get_unix_time()
+        )
+        total.utilization = load.utilization
+        return total, load
 
     def _list_events(self) -> list[Event]:
         events = [*self._member_events.events, *(event.describe_event() for event in self._request_history.events)]
+        events += self._slow_nodes.events
         return sorted(events, key=lambda event: event.time, reverse=True)[:MAX_RECENT_EVENTS]
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from stagewire.api.cluster_view.capacity import PEAK_RETENTION_S, Peak
+from stagewire.entry.size_setting import DeclaredSize
 
 SIZE_FILE_NAME = "cluster-size.json"
 SAVE_INTERVAL_S = 600.0  # While no count changes.
@@ -15,6 +16,7 @@ SAVE_INTERVAL_S = 600.0  # While no count changes.
 class SavedSize(msgspec.Struct):
     saved_at: float  # Unix seconds.
     peaks: dict[str, Peak]  # By role.
+    declared: DeclaredSize = DeclaredSize()
 
     def get_current_peaks(self, unix_time: float) -> dict[str, Peak]:
         elapsed_s = max(0.0, unix_time - self.saved_at)
@@ -39,7 +41,8 @@ class SizeFile:
     def save_size(self, size: SavedSize) -> None:
         """Write `size` if it is due, in a daemon thread: a hung disk must block neither the event loop nor an exit."""
         counts, saved_counts = ([peak.count for peak in item.peaks.values()] for item in (size, self._saved_size))
-        is_due = counts != saved_counts or abs(size.saved_at - self._saved_size.saved_at) >= SAVE_INTERVAL_S
+        has_changed = counts != saved_counts or size.declared != self._saved_size.declared
+        is_due = has_changed or abs(size.saved_at - self._saved_size.saved_at) >= SAVE_INTERVAL_S
         if is_due and not (self._writer and self._writer.is_alive()):
             self._writer = threading.Thread(target=self._write_size, args=[size], name="size-file", daemon=True)
             self._writer.start()

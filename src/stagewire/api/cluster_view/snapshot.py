@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from stagewire.api.cluster_view.activity import ClusterActivity
+from stagewire.api.cluster_view.load import LoadView
 from stagewire.api.cluster_view.members import MemberView
 from stagewire.config import Config
 from stagewire.entry.request_log.interface import BlockedGroup
@@ -53,3 +54,4 @@ class ClusterSnapshot:
     store_problems: Mapping[NodeId, StoreProblem | None]  # By entry node.
     blocked_groups: Sequence[BlockedGroup]  # Of the request log.
     drain_delay_reason: str | None  # Of this entry node.
+    load: LoadView

@@ -163,8 +163,11 @@ class Dispatcher(Actor):
         return summarize_pipelines(self._registry, self.views, self._config.model.stage_count, self.fingerprints)
 
     def get_statistics(self) -> dict[str, float]:
-        ready_count = self.count_ready_pipelines()
-        return {**self._table.counters, **self._cache_statistics.counters, "pipelines_ready": ready_count}
+        own = {
+            "pipelines_ready": self.count_ready_pipelines(),
+            "event_loop_delay_seconds_total": self._node.index.late_s,
+        }
+        return {**self._table.counters, **self._cache_statistics.counters, **own}
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
         match message:

@@ -257,6 +257,13 @@ class Router:
         if self._timer is None and self._has_work():
             self._schedule_tick()
 
+    def _find_gateway_host(self, routes: Routes) -> str:
+        """A router's address may change. The old one stays while any relay sees it, because a router may have two."""
+        links = (link for node_id in routes.relay_ids for link in self.links.list_links(node_id))
+        hosts = [link.welcome.observed_host for link in links if link.welcome and link.dial_address is not None]
+        hosts = [host for host in hosts if ":" not in host]
+        return hosts[0] if hosts and routes.gateway_host not in ("", *hosts) else routes.gateway_host
+
     def _has_work(self) -> bool:
         return bool(self.links or self._chooser.user_counts) or self._chooser.needs_relays or self.checker.is_pending
 
@@ -280,6 +287,7 @@ class Router:
             self._review_direct_links()
             self._paths.expire_paths()
         self._chooser.keep_links()
-        self._publish_routes(replace(routes, relay_ids=self._chooser.choose_relay_ids()))
+        relay_ids = self._chooser.choose_relay_ids()
+        self._publish_routes(replace(routes, relay_ids=relay_ids, gateway_host=self._find_gateway_host(routes)))
         if circuits or self._has_work():
             self._schedule_tick()

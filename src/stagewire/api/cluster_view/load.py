@@ -1,0 +1,127 @@
+"""How full the cluster is: the work that callers ask for, over the work that the ready pipelines can do.
+
+A pipeline's capacity is its throughput at admission's stream limit, by its measured costs. The busy time of its
+devices would be no measure, because small micro-batches and drafts fill them at any load.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterator, Sequence
+from typing import Literal, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from stagewire.config import EntryConfig
+from stagewire.entry.demand import WINDOW_S, DemandMeter, RefusalSample, Work, estimate_refused_rate, sum_work
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.pipeline.messages import count_admissible_blocks
+
+TARGET_UTILIZATION = 0.8  # Above it, random arrivals queue, and a lost pipeline leaves too little.
+MAX_PLANNED_SLOWDOWN = 2.0  # `pipelines_needed` keeps the token time within this multiple of an idle pipeline's.
+
+Bottleneck = Literal["tokens", "prompts", "kv_memory"]
+
+
+class Demand(msgspec.Struct, array_like=True):
+    served: Work = msgspec.field(default_factory=Work)  # For each second.
+    refusals: RefusalSample = {}
+
+
+class LoadView(msgspec.Struct):
+    utilization: float | None = None  # 1 is the capacity. Refused prompts count. None without a ready pipeline.
+    pipelines_needed: int = 1
+    bottleneck: Bottleneck | None = None  # The largest part of `utilization`.
+    token_time_s: float | None = None  # The mean that the streams' counts cause, without prompts and faults.
+    slowdown: float = 1.0  # `token_time_s` over that on idle pipelines.
+    queue_s: float = 0.0  # The longest time for which a prompt that is behind others has waited.
+    target_utilization: float = TARGET_UTILIZATION
+
+
+class DemandSampler:
+    def __init__(self, meter: DemandMeter) -> None:
+        self._meter = meter
+        self._samples: deque[tuple[float, Work]] = deque()
+
+    def measure_demand(self, token_count: int, now: float) -> Demand:
+        """`token_count` is the total that this node has received."""
+        samples, total = self._samples, replace(self._meter.accepted, token_count=token_count)
+        samples.append((now, total))
+        while len(samples) > 1 and samples[1][0] <= now - WINDOW_S:
+            samples.popleft()
+        start_time, start_total = samples[0]
+        rate = sum_work([total, sum_work([start_total], -1)], 1 / max(now - start_time, WINDOW_S))
+        return Demand(rate, self._meter.sample_refusals())
+
+
+class _Capacity(NamedTuple):
+    """Of the mean pipeline."""
+
+    tokens_per_s: float
+    positions_per_s: float
+
+    def iterate_pipeline_counts(self, work: Work) -> Iterator[float]:
+        yield work.token_count / self.tokens_per_s
+        yield work.position_count / self.positions_per_s
+
+
+class LoadEstimator:
+    def __init__(self, config: EntryConfig) -> None:
+        self._config = config
+        self._capacity: _Capacity | None = None  # It outlasts an outage, in which an autoscaler must not scale in.
+
+    def estimate_load(self, demands: Sequence[Demand], views: Sequence[PipelineView]) -> LoadView:
+        """`demands` has one element for each entry node, and `views` one for each ready pipeline."""
+        served = sum_work(item.served for item in demands)
+        refused = estimate_refused_rate([item.refusals for item in demands])
+        if views:
+            offered = sum_work([served, refused])
+            self._capacity = self._measure_capacity(views, offered.context_count / (offered.position_count or 1))
+        if self._capacity is None:
+            return LoadView()
+        # Each count is in fully loaded pipelines.
+        token_count, prompt_count = self._capacity.iterate_pipeline_counts(served)
+        refused_count = sum(self._capacity.iterate_pipeline_counts(refused))
+        # Streams that shared cores or links slow down reach their limit with fewer tokens than the costs predict.
+        stream_count = sum(view.sequence_count / view.get_stream_limit(self._config) for view in views)
+        memory_count = sum(map(_measure_memory_share, views))
+        work_count = token_count + prompt_count
+        used_count = max(work_count, stream_count, memory_count)
+        # If memory or streams limit the cluster, refused requests need as much more of them.
+        offered_count = used_count + refused_count * (used_count / work_count if work_count else 1.0)
+        load = LoadView(pipelines_needed=max(1, math.ceil(offered_count / TARGET_UTILIZATION)))
+        if not views:
+            return load
+        load.utilization = offered_count / len(views)
+        if used_count:
+            is_memory_bound = memory_count == used_count
+            load.bottleneck = "kv_memory" if is_memory_bound else "prompts" if prompt_count > token_count else "tokens"
+        _add_delays(load, views)
+        return load
+
+    def _measure_capacity(self, views: Sequence[PipelineView], context_count: float) -> _Capacity:
+        limits = ((view, view.get_stream_limit(self._config)) for view in views)
+        return _Capacity(
+            sum(limit / view.predict_token_time(limit) for view, limit in limits) / len(views),
+            sum(1 / view.status.cost.predict_position_time(0, context_count) for view in views) / len(views),
+        )
+
+
+def _add_delays(load: LoadView, views: Sequence[PipelineView]) -> None:
+    """Clients that wait for each answer ask for no more than the capacity. Only their slowdown shows what they need."""
+    prefills = (item for view in views for item in view.status.prefills)
+    load.queue_s = max((item.waited_s for item in prefills if item.preceding_count), default=0.0)
+    counts = [(view, max(0, view.sequence_count - len(view.status.prefills))) for view in views]
+    if stream_count := sum(count for _, count in counts):
+        load.token_time_s = sum(count * view.predict_token_time(count) for view, count in counts) / stream_count
+        idle_s = sum(count * view.predict_token_time(1) for view, count in counts) / stream_count
+        load.slowdown = load.token_time_s / idle_s
+    if load.slowdown > MAX_PLANNED_SLOWDOWN:
+        load.pipelines_needed = max(load.pipelines_needed, math.ceil(len(views) * load.slowdown / MAX_PLANNED_SLOWDOWN))
+
+
+def _measure_memory_share(view: PipelineView) -> float:
+    cost = view.status.cost
+    if (reserved_count := cost.kv_capacity - view.status.free_block_count) <= 0 or not view.sequence_count:
+        return 0.0
+    return min(1.0, reserved_count / count_admissible_blocks(cost, reserved_count // view.sequence_count))
