@@ -59,6 +59,20 @@ groups:
         annotations:
           summary: More than 1 prompt is refused with 429 for every 20 that are accepted.
           description: Add pipelines, or limit the busiest API key.
+      - alert: StagewireNeedsPipelines
+        expr: max(stagewire_pipelines_needed) - max(stagewire_pipelines_ready) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Further pipelines that the load needs: {{ $value }}."
+          description: Utilization is above 80%, or load has halved the speed of tokens. Add pipelines before prompts get 429.
+      - alert: StagewireSlowNode
+        expr: max(stagewire_cluster_slow_nodes) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "Nodes that are much slower than their peers: {{ $value }}."
+          description: "`stagewire status` names them."
       - alert: StagewireNoSpare
         expr: max(stagewire_cluster_stage_nodes{state="spare"}) == 0
         for: 30m

@@ -8,6 +8,8 @@ tests:
       - {series: 'stagewire_is_healthy{instance="entry"}', values: 1x40}
       - {series: 'stagewire_pipelines_expected{instance="entry"}', values: 3x40}
       - {series: 'stagewire_pipelines_ready{instance="entry"}', values: 3x34 2 2 3x3}
+      - {series: 'stagewire_pipelines_needed{instance="entry"}', values: 2x10 4x5 3x23}
+      - {series: 'stagewire_cluster_slow_nodes{instance="entry"}', values: 0x10 1x5 0x23}
       - {series: 'stagewire_stores_writable{instance="entry"}', values: 3x40}
       - {series: 'stagewire_cluster_problems{instance="entry", severity="critical"}', values: 0x40}
       - {series: 'stagewire_cluster_problems{instance="entry", severity="notice"}', values: 1x40}
@@ -71,6 +73,8 @@ tests:
       - {series: 'stagewire_is_healthy{instance="stage"}', values: 0x40}
       - {series: 'stagewire_cluster_problems{instance="entry", severity="critical"}', values: 1x40}
       - {series: 'stagewire_pipelines_expected{instance="entry"}', values: 16x40}
+      - {series: 'stagewire_pipelines_needed{instance="entry"}', values: 3x40}
+      - {series: 'stagewire_cluster_slow_nodes{instance="entry"}', values: 1x40}
       - {series: 'stagewire_pipelines_ready{instance="entry"}', values: 2x40}
       - {series: 'stagewire_stores_writable{instance="entry"}', values: 2x40}
       - {series: 'stagewire_cluster_stage_nodes{instance="entry", state="spare"}', values: 0x40}
@@ -87,6 +91,8 @@ tests:
           - {labels: '{alertname="StagewireEntryRedundancyLost"}', value: 1}
           - {labels: '{alertname="StagewireNodeUnhealthy"}', value: 1}
           - {labels: '{alertname="StagewireOverloaded"}', value: 1}
+          - {labels: '{alertname="StagewireNeedsPipelines"}', value: 1}
+          - {labels: '{alertname="StagewireSlowNode"}', value: 1}
           - {labels: '{alertname="StagewireNoSpare"}', value: 1}
     alert_rule_test:
       - alertname: StagewirePipelinesMissing

@@ -1,14 +1,17 @@
 """`stagewire drain` and `stagewire status` against real processes."""
 
 import json
+import subprocess
+from subprocess import PIPE
 
 import pytest
 
 from stagewire import __version__
-from stagewire.config import Config, ModelConfig
+from stagewire.client import Client
+from stagewire.config import ComputeConfig, Config, ModelConfig
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.transport.keys import generate_cluster_key
-from tests.support.commands import assert_error_line, run_command
+from tests.support.commands import assert_error_line, build_command, run_command
 
 
 @pytest.fixture
@@ -56,3 +59,26 @@ def test_refused_commands_stop_nothing(cluster):
 
     result = run_command("status", "--json", "--entries", entry.url, STAGEWIRE_API_KEY=cluster.api_key)
     assert [member["status"] for member in json.loads(result.stdout)["members"]] == ["alive"] * 3
+
+
+def test_resize_through_a_stage_and_invalid_options(cluster):
+    seeds, key = ("--seeds", cluster.stages[0].spec.address), {"STAGEWIRE_CLUSTER_KEY": cluster.cluster_key}
+    run_command("resize", "--pipelines", "3", "--entry-nodes", "2", *seeds, **key)
+    result = run_command("resize", "--entry-nodes", "auto", *seeds, **key)
+    assert result.stdout == "Expected pipelines: 3. Expected entry nodes: auto.\n"
+    assert cluster.fetch_json(cluster.entries[0], "/v1/cluster")["totals"]["expected_pipelines"] == 3
+    assert_error_line(run_command("resize", "--pipelines", "0", *seeds, **key), "--pipelines must be an integer")
+    assert_error_line(run_command("drain", seeds[1], "--timeout", "nan", **key), "--timeout must be at least 0")
+
+
+@pytest.mark.extended
+def test_drain_waits_for_a_stream_until_a_second_command_gives_a_timeout():
+    config = Config(model=ModelConfig(stage_count=2), compute=ComputeConfig(batch_delay_ms=200))
+    with LocalCluster(config, pipeline_count=1) as cluster, Client(cluster.entries[0].url, cluster.api_key) as client:
+        entry, key = cluster.entries[0], {"STAGEWIRE_CLUSTER_KEY": cluster.cluster_key}
+        entry.is_exit_expected = True
+        command = build_command("drain", entry.spec.address, **key)
+        with client.stream_completion("Hello", ignore_eos=True), subprocess.Popen(**command, stderr=PIPE) as drain:
+            assert "its streams have not ended yet (1 left)" in drain.stderr.readline()
+            assert run_command("drain", entry.spec.address, "--timeout", "0.5", **key).returncode == 0
+            assert drain.wait() == 0
