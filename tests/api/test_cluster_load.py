@@ -55,6 +55,22 @@ def test_streams_that_slow_each_other_degrade_the_cluster_before_any_refusal():
         assert cluster.get_view().load.pipelines_needed == 2
 
 
+def test_drafts_are_shown_and_are_no_load():
+    views = []
+    for acceptance in (None, 0.7):
+        model = replace(SMALL_CONFIG.model, draft_acceptance=acceptance)
+        config = replace(SMALL_CONFIG, model=model, compute=ComputeConfig(1, batch_delay_ms=20))
+        with ObservedCluster(0, config).start(entry_count=2) as cluster:
+            cluster.world.run_for(2)
+            submit_prompt(cluster, 10, 100)
+            cluster.verify_completion()
+            cluster.world.run_for(2)
+            views.append(cluster.get_view())
+    plain, drafted = views
+    assert plain.drafts.proposed_count == 0 and 10 < drafted.drafts.accepted_count < drafted.drafts.proposed_count
+    assert drafted.load.utilization == pytest.approx(plain.load.utilization, rel=0.1)
+
+
 def test_reserved_kv_memory_counts():
     config = replace(SLOW_CONFIG, stage=StageConfig(kv_budget_mib=1.5))
     with create_cluster(config=config, cluster_type=ObservedCluster).start(entry_count=2) as cluster:

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -58,7 +59,7 @@ def open_dashboard(page, cluster):
 
 
 def get_total(page, name):
-    return page.locator("#totals > div", has_text=name).locator("dd")
+    return page.locator("#totals dl > div", has_text=name).locator("dd")
 
 
 def expect_problem(page, cluster, *texts):
@@ -276,6 +277,7 @@ def test_overload_is_not_healthy(page):
             expect_problem(page, cluster, "98% of prompts got 429", "(49 of 50 prompts)", "Add pipelines")
             expect(page.locator("#health")).to_have_text("Degraded")
             expect(get_total(page, "429s")).to_have_text("49")
+            expect(get_total(page, "Utilization")).to_have_text(re.compile(r"^[1-9]\d\d+%"))
 
 
 def create_team_cluster(keys_path):
@@ -361,6 +363,48 @@ def test_a_model_change_names_the_model_that_serves(page):
             cluster.start_node(cluster.create_stage_spec(), config=new_config)
         expect_problem(page, cluster, "new model new has 1 ready pipeline", "remove [previous_model]")
         expect(page.locator("#health")).to_have_text("Healthy")
+
+
+def test_the_cause_of_a_slow_request_is_found_from_its_id(page):
+    page.set_viewport_size(PHONE_VIEWPORT)
+    with create_slow_cluster() as cluster, Client(cluster.entries[1].url, API_KEY) as client:
+        stage = cluster.find_stage(0, 1)
+        with client.stream_completion("secret", max_tokens=40, ignore_eos=True) as stream:
+            for index, _ in enumerate(stream):
+                if index == 10:
+                    stage.pause()
+                    time.sleep(1.5)
+                    stage.resume()
+        open_dashboard(page, cluster)
+        page.fill("#request-id", f" {stream.request_id} ")
+        page.press("#request-id", "Enter")
+        cause = f"pipeline/0/stage/1 at {stage.spec.address} (node {stage.node_id}) was paused"
+        expect(page.locator("#request-summary")).to_contain_text(cause)
+        expect(page.locator("#request-result")).to_contain_text("40 tokens, cut off at its token limit")
+        gap, decode = (
+            page.locator(f"#spans .{name}", has_text=text) for name, text in [("gap", cause), ("decode", "")]
+        )
+        assert 0.1 < gap.locator(".bar").bounding_box()["width"] / decode.locator(".bar").bounding_box()["width"] < 1
+        assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_VIEWPORT["width"]
+        epoch = page.locator("#pipelines tr.ready td").nth(2).text_content()
+        output = run_command("status", "--entries", cluster.entries[0].url, STAGEWIRE_API_KEY=API_KEY).stdout
+        assert epoch in output.split() and "Utilization: " in output
+        page.goto(page.url.replace(cluster.entries[0].url, cluster.entries[2].url))
+        submit_api_key(page, OTHER_API_KEY)
+        expect(page.locator("#request-result")).to_contain_text("Only the API key that sent a request can read it")
+
+
+def test_a_stuttering_entry_node_is_marked(page):
+    with create_cluster() as cluster:
+        open_dashboard(page, cluster)
+        entry, row, deadline = cluster.entries[1], page.locator("#nodes tr.slow"), time.monotonic() + 60
+        while entry.spec.address not in "".join(row.all_text_contents()) and time.monotonic() < deadline:
+            entry.pause()
+            time.sleep(0.4)
+            entry.resume()
+            time.sleep(0.1)
+        expect(page.locator("#problems")).to_contain_text(f"entry node at {entry.spec.address} (it is paused")
+        expect(page.locator("#events")).to_contain_text(f"The entry node at {entry.spec.address} is slow")
 
 
 def test_requests_without_a_client_count_in_the_throughput(page):

@@ -55,7 +55,8 @@ async def test_invalid_request_is_refused_while_a_stream_continues(api, name, ca
     [state] = api.service.states.values()
     state.set_outcome(Outcome("completed", "stop"))
     assert (await stream.read()).endswith(b"data: [DONE]\n\n")
-    assert (api.events, capfd.readouterr().err) == (["request_refused"] * len(api.events), "")
+    refusals = [(event["event"], event.get("status")) for event in api.events]  # The HTTP parser's are not logged.
+    assert refusals in ([], [("request_refused", expected_status)]) and capfd.readouterr().err == ""
 
 
 async def test_body_at_the_limit_is_accepted(api):

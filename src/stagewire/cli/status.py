@@ -78,6 +78,8 @@ def render_view(view: Json, lists_all_members: bool) -> RenderableType:
     sections: list[RenderableType] = [_render_summary(view), Text(_summarize_activity(view["activity"]))]
     if load := view.get("load"):
         sections.insert(1, Text(_summarize_load(load)))
+    if (drafts := view.get("drafts")) and (count := drafts["proposed_count"]):
+        sections.append(Text(f"Draft tokens in 30 s: {count}, {drafts['accepted_count'] / count:.0%} accepted."))
     if kv_cache := view.get("kv_cache"):
         sections.append(Text(summarize_kv_cache(kv_cache)))
     for problem in view["problems"]:

@@ -359,6 +359,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     kv_usage: KvUsage = KvUsage()
     other_batch_count: int = 0  # Of `other_sequence_count`.
     other_interactive_count: int = 0
+    draft_counts: tuple[int, int] = (0, 0)  # The draft tokens that stage 0 has sent, and the accepted ones.
     unreachable_id: NodeId | None = None  # The member whose lost connection ended this epoch.
 
     def count_other_sequences(self, min_priority: Priority) -> int:

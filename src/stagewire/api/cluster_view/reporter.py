@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from stagewire.api.cluster_view.activity import ActivitySampler, ClusterActivity, NodeActivity, sum_activities
 from stagewire.api.cluster_view.capacity import ExpectedCount, Peak
+from stagewire.api.cluster_view.drafts import DraftSampler, DraftView
 from stagewire.api.cluster_view.events import MAX_RECENT_EVENTS, Event, MemberEventLog
 from stagewire.api.cluster_view.kv_cache import KvCacheView, describe_kv_cache
 from stagewire.api.cluster_view.load import LoadEstimator, LoadView
@@ -69,6 +70,7 @@ class ClusterView(msgspec.Struct):
     models: list[ModelView]  # That of `[model]`, then that of `[previous_model]`, if any.
     kv_cache: KvCacheView
     load: LoadView
+    drafts: DraftView
 
 
 class ClusterReporter(Collector):
@@ -79,7 +81,7 @@ class ClusterReporter(Collector):
         self._environment = context.membership.environment
         self._model_digests = [compute_model_digest(model.backend.fingerprint) for model in context.models]
         self.sampler = ActivitySampler(context, latency)
-        self._request_history = RequestHistory()
+        self._request_history, self._draft_sampler = RequestHistory(), DraftSampler()
         self._load_estimator, self._slow_nodes = (
             LoadEstimator(context.config.entry),
             SlowNodeMonitor(context.membership),
@@ -164,6 +166,7 @@ class ClusterReporter(Collector):
             models,
             describe_kv_cache((item.cache_token_counts for item in activities), pipelines),
             load,
+            self._draft_sampler.view,
         )
 
     def collect(self) -> list[Metric]:
@@ -199,7 +202,8 @@ class ClusterReporter(Collector):
         self.history.append(self._sum_activities(self._collect_activities())[0])
         stall_shares = {node_id: report.activity.stall_share for node_id, report in reports.items()}
         stall_shares[self._environment.node_id] = self.sampler.activity.stall_share
-        self._slow_nodes.review_nodes(self._list_ready_views(), stall_shares)
+        self._slow_nodes.review_nodes(views := self._list_ready_views(), stall_shares)
+        self._draft_sampler.record_views(views, clock.now())
         health_reason = self._context.check_health()
         peaks = {role: expected.get_peak(clock.now()) for role, expected in self._expected_counts.items()}
         if self._size_file is not None and self._has_adopted_peaks:

@@ -7,7 +7,8 @@ const MAX_SAMPLE_GAP_S = 3; // Samples further apart are not joined by a line.
 const [LEFT, RIGHT, TOP, BOTTOM] = [46, 416, 8, 84];
 
 class Chart {
-  constructor(id, seriesNames, getValues) {
+  constructor(id, seriesNames, getValues, minMaximum = 1) {
+    this.minMaximum = minMaximum;
     this.seriesNames = seriesNames;
     this.getValues = getValues;
     this.legend = createElement("div", { class: "chart-values" });
@@ -21,7 +22,7 @@ class Chart {
     const samples = history
       .filter((activity) => activity.time > time - WINDOW_S && activity.time <= time)
       .map((activity) => ({ time: activity.time, values: this.getValues(activity) }));
-    const maximum = roundUp(Math.max(1, ...samples.flatMap((sample) => sample.values)));
+    const maximum = roundUp(Math.max(this.minMaximum, ...samples.flatMap((sample) => sample.values)));
     const getX = (sample) => RIGHT - ((time - sample.time) / WINDOW_S) * (RIGHT - LEFT);
     const getY = (value) => BOTTOM - (value / maximum) * (BOTTOM - TOP);
     const gridLines = [0, maximum / 2, maximum].flatMap((value) => [
@@ -62,6 +63,7 @@ function convertToMs({ median, p99 }) {
 }
 
 const charts = [
+  new Chart("utilization-chart", ["last 30 s"], ({ utilization }) => [utilization === null ? null : 100 * utilization], 100),
   new Chart("throughput-chart", ["current"], (activity) => [activity.tokens_per_s]),
   new Chart("inter-token-chart", ["median", "p99"], (activity) => convertToMs(activity.inter_token_s)),
   new Chart("first-token-chart", ["median", "p99"], (activity) => convertToMs(activity.first_token_s)),

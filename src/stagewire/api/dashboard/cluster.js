@@ -1,11 +1,12 @@
-// The problems, the totals, the grid of pipelines by stages, and the list of recent events.
+// The problems, the grid of pipelines by stages, and the list of recent events.
 
-import { createElement, createLink, formatEpoch, formatNumber, getElement, updateChildren } from "./elements.js";
+import { createElement, createLink, formatNumber, getElement, updateChildren } from "./elements.js";
+import { describeState, getShownState } from "./nodes.js";
 
 const TABLE_COUNT = 3;
 const MIN_TABLE_ROWS = 4;
 const COLUMN_NAMES = ["Pipeline", "Stages", "Epoch", "Streams", "ms/token"];
-const STAGE_SYMBOLS = { unresponsive: "?", failed: "!", blocked: "~", vacant: "×" };
+const STAGE_SYMBOLS = { slow: "s", unresponsive: "?", failed: "!", blocked: "~", vacant: "×" };
 
 export function renderProblems(problems) {
   const items = problems.map(({ severity, message, remedy, command, urls = [] }) =>
@@ -21,38 +22,9 @@ export function renderProblems(problems) {
   updateChildren(getElement("problems"), items);
 }
 
-const formatPercent = (rate) => `${(100 * rate).toFixed(1)}%`;
-const formatGigabytes = (byteCount) => (byteCount / 1e9).toFixed(1);
-
-export function renderTotals({ totals, activity, kv_cache: cache }) {
-  const misses = Object.entries(cache.miss_rates).filter(([cause]) => cause !== "new");
-  const nodes = totals.stage_nodes;
-  const values = {
-    "Ready pipelines": `${totals.ready_pipelines} / ${totals.expected_pipelines}`,
-    "Running requests": formatNumber(activity.running_request_count),
-    "Waiting requests": formatNumber(activity.waiting_request_count),
-    "429s in 30 s": formatNumber(activity.prompts.overloaded + activity.prompts.limited),
-    Failovers: formatNumber(activity.failover_count),
-    "Serving stages": formatNumber(nodes.serving),
-    Spares: formatNumber(nodes.spare),
-    Loading: formatNumber(nodes.loading),
-    "Unusable stages": formatNumber(nodes.failed + nodes.blocked + nodes.other_model + nodes.unresponsive),
-    "Entry nodes": formatNumber(totals.entry_nodes),
-    [`Cached in ${cache.window_s / 60} min`]: cache.hit_rate === null ? formatNumber(null) : formatPercent(cache.hit_rate),
-    ...Object.fromEntries(misses.map(([cause, rate]) => [`Missed: ${cause.replace("_", " ")}`, formatPercent(rate)])),
-    "KV memory, GB": `${formatGigabytes(cache.memory_bytes)} / ${formatGigabytes(cache.budget_bytes)}`,
-    "KV disk, GB": formatGigabytes(cache.disk_bytes),
-    "Conversations without a copy": formatNumber(cache.conversations_without_copy),
-  };
-  const tiles = Object.entries(values).map(([name, value]) =>
-    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
-  );
-  updateChildren(getElement("totals"), tiles);
-}
-
 function createStageCell(name, member) {
-  const state = member?.state ?? "vacant";
-  const label = member ? `${name} at ${member.address}: ${member.description}` : `${name}: vacant`;
+  const state = member ? getShownState(member) : "vacant";
+  const label = member ? `${name} at ${member.address}: ${describeState(member)}` : `${name}: vacant`;
   const attributes = { class: `stage ${state}`, title: label, "aria-label": label, "data-name": name };
   return createElement("button", attributes, STAGE_SYMBOLS[state] ?? "");
 }
@@ -67,7 +39,7 @@ function createPipelineRow(pipeline, membersById) {
     { class: pipeline.ready ? "ready" : "not-ready", "data-key": pipeline.pipeline },
     createElement("td", { title: pipeline.reason ?? "ready" }, pipeline.pipeline),
     createElement("td", {}, createElement("div", { class: "stages" }, ...stageCells)),
-    createElement("td", { title: `With its proposer's bits: ${pipeline.epoch}` }, formatEpoch(pipeline.epoch)),
+    createElement("td", { class: "muted" }, String(pipeline.epoch || "–")),
     createElement("td", {}, formatNumber(pipeline.ready ? pipeline.sequence_count : null)),
     createElement("td", {}, formatNumber(isDecoding ? 1000 * pipeline.token_time_s : null)),
   );

@@ -1,7 +1,5 @@
 // DOM construction. Strings become text nodes, so no value is ever parsed as HTML.
 
-const PROPOSER_RANGE = 2 ** 24; // An epoch's low 24 bits identify its proposer.
-
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
@@ -65,6 +63,6 @@ export function formatNumber(value) {
   return value === null ? "–" : value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
 }
 
-export function formatEpoch(epoch) {
-  return epoch ? String(Math.floor(epoch / PROPOSER_RANGE)) : "–";
+export function formatDuration(seconds) {
+  return seconds < 1 ? `${Math.round(1000 * seconds)} ms` : `${seconds.toFixed(1)} s`;
 }

@@ -2,10 +2,12 @@
 
 import { StatusError, fetchJson, getApiKey, setApiKey } from "./api.js";
 import { renderCharts } from "./charts.js";
-import { renderEvents, renderPipelines, renderProblems, renderTotals } from "./cluster.js";
+import { renderEvents, renderPipelines, renderProblems } from "./cluster.js";
 import { getElement, updateChildren } from "./elements.js";
 import { initializeNodeSearch, renderNodes } from "./nodes.js";
 import { initializePromptBox } from "./prompt.js";
+import { initializeRequestSearch, showLinkedRequest } from "./timeline.js";
+import { renderTotals } from "./totals.js";
 
 const POLL_INTERVAL_MS = 1000;
 const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", down: "Down" };
@@ -40,7 +42,10 @@ async function refreshPage() {
     renderNodes(cluster.members);
     renderEvents(cluster.events);
     renderCharts(history, cluster.activity);
-    content.hidden = false;
+    if (content.hidden) {
+      content.hidden = false;
+      showLinkedRequest();
+    }
     content.classList.remove("stale");
   } catch (error) {
     if (error instanceof StatusError && error.status === 401) {
@@ -68,4 +73,5 @@ getElement("key-form").addEventListener("submit", (event) => {
 });
 initializeNodeSearch();
 initializePromptBox();
+initializeRequestSearch();
 refreshPage();

@@ -6,15 +6,24 @@ const search = getElement("node-search");
 const collator = new Intl.Collator("en", { numeric: true });
 let currentMembers = [];
 
+export function getShownState({ state, slowness }) {
+  return slowness && ["serving", "spare"].includes(state) ? "slow" : state;
+}
+
+export function describeState({ description, slowness }) {
+  return slowness ? `${description}, slow: ${slowness}` : description;
+}
+
 function listCells(member) {
-  const { address, description, name, role, url, site, version, fingerprint, node_id } = member;
-  const cells = [address, description, name ?? `${role} node`, url, site, version, fingerprint, node_id];
+  const { address, name, role, url, site, version, fingerprint, node_id } = member;
+  const cells = [address, describeState(member), name ?? `${role} node`, url, site, version, fingerprint, node_id];
   return cells.map((cell) => cell || "–");
 }
 
 // Nodes with a problem come first, and then entry nodes and spares, which the grid of pipelines does not show.
-function getSortKey({ state, role, name, address }) {
-  const rank = { serving: name ? 3 : 1, spare: 2, dead: 4, left: 5 }[state] ?? 0;
+function getSortKey(member) {
+  const { role, name, address } = member;
+  const rank = { serving: name ? 3 : 1, spare: 2, dead: 4, left: 5 }[getShownState(member)] ?? 0;
   return `${rank} ${role} ${name} ${address}`;
 }
 
@@ -26,7 +35,7 @@ export function renderNodes(members) {
     .sort((first, second) => collator.compare(getSortKey(first), getSortKey(second)))
     .map((member) => {
       const cells = listCells(member).map((cell) => createElement("td", {}, cell === member.url ? createLink(cell) : cell));
-      return createElement("tr", { class: member.state, "data-key": member.node_id }, ...cells);
+      return createElement("tr", { class: getShownState(member), "data-key": member.node_id }, ...cells);
     });
   updateChildren(getElement("nodes"), rows);
   updateChildren(getElement("node-count"), [`${rows.length} of ${members.length}`]);

@@ -2,6 +2,7 @@
 
 import { StatusError, sendRequest } from "./api.js";
 import { getElement } from "./elements.js";
+import { createRequestLink, describeEnd } from "./timeline.js";
 
 const RETRY_INTERVAL_MS = 1000;
 const SCROLL_TOLERANCE_PX = 4;
@@ -34,14 +35,18 @@ function appendText(text) {
 }
 
 async function readAnswer(response) {
-  statusLine.textContent = `Accepted as ${request.id}`;
+  statusLine.replaceChildren("Accepted as ", createRequestLink(request.id));
   for await (const { id, data } of readEvents(response)) {
     if (data === "[DONE]") return;
     const chunk = JSON.parse(data);
     if (chunk.error) throw new GenerationError(chunk.error.message);
     appendText(chunk.choices[0]?.delta.content ?? "");
     if (id !== undefined) request.headers["Last-Event-ID"] = id;
-    if (chunk.usage) statusLine.textContent = `Completed ${request.id}: ${chunk.usage.completion_tokens} tokens`;
+    request.finishReason ??= chunk.choices[0]?.finish_reason;
+    if (chunk.usage) {
+      const length = `${chunk.usage.completion_tokens} tokens${describeEnd(request.finishReason)}`;
+      statusLine.replaceChildren("Completed ", createRequestLink(request.id), `: ${length}`);
+    }
   }
 }
 

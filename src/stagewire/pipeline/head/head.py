@@ -238,6 +238,8 @@ class PipelineHead:
         status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
         status.other_sequence_count, status.idle_attempt_ids = len(table.attempts), table.list_idle_attempts()
         status.prefixes, table.prefixes, status.finished_count = table.prefixes, [], table.batcher.finished_count
+        counters = self._reporter.worker.table.draft_counters
+        status.draft_counts = counters.draft_count, counters.accepted_count
         status.running_prefixes = table.list_running_prefixes()
         progress_at = max(self._advanced_at, table.outbox.progress_at)
         classed = [attempt for attempt in table.attempts.values() if attempt.priority is not Priority.DEFAULT]
