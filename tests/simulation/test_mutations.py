@@ -13,6 +13,7 @@ from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.simulation.run import run_seed
 from stagewire.testing.simulation.shape import FIRST_STORE_SEED, choose_shape
 from tests.support import mutations
+from tests.support.drafts import CheckedCluster, create_draft_config
 from tests.support.entry import EntryCluster
 
 
@@ -81,6 +82,17 @@ def test_scenario_detects_the_removal(monkeypatch, mutate, inject_fault, invaria
     assert find_violated_invariants(inject_fault, monkeypatch) == set()
     mutate(monkeypatch)
     assert find_violated_invariants(inject_fault, monkeypatch) == {invariant}
+
+
+@pytest.mark.parametrize(
+    ("mutate", "invariant"), [(mutations.remove_rewind, "I5"), (mutations.remove_commit_wait, "I6")]
+)
+def test_stream_with_drafts_detects_the_removal(monkeypatch, mutate, invariant):
+    mutate(monkeypatch)
+    with CheckedCluster(create_draft_config(0.9, row_ms=0.01)).start() as cluster:
+        cluster.submit_request()
+        cluster.wait_until(lambda: cluster.violations)
+        assert cluster.violations[0].startswith(invariant)
 
 
 @pytest.mark.extended

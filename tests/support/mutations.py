@@ -6,6 +6,8 @@ from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.store_calls import StoreCalls
 from stagewire.entry.request_log.views import View
 from stagewire.entry.requests import request_state
+from stagewire.model.synthetic_drafts import SpeculativeStage
+from stagewire.pipeline.execution.forward_pass import ForwardPass
 from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.wiring import coordinator
 from stagewire.pipeline.wiring.fence import Fence
@@ -24,6 +26,20 @@ def remove_lease_wait(monkeypatch):
 
 def remove_position_check(monkeypatch):
     monkeypatch.setattr(Sequence, "is_next_position", lambda self, position: self.next_position != NOT_STARTED)
+
+
+def remove_rewind(monkeypatch):
+    monkeypatch.setattr(SpeculativeStage, "truncate_cache", lambda *arguments: None)
+
+
+def remove_commit_wait(monkeypatch):
+    """A stage reads the rows of drafts from its cache, as it does those of any other position."""
+    read_state = ForwardPass._read_state
+
+    def read_all_rows(self, sequence, start, end):
+        return read_state(self, sequence, start, sequence.cache.row_count)
+
+    monkeypatch.setattr(ForwardPass, "_read_state", read_all_rows)
 
 
 def remove_second_copy(monkeypatch):

@@ -56,6 +56,10 @@ class SyntheticCache:
         if len(self.open_rows) == BLOCK_POSITIONS:
             self._seal_block()
 
+    def append_rows(self, rows: bytes, row_bytes: int) -> None:
+        for start in range(0, len(rows), row_bytes):
+            self.append_row(rows[start : start + row_bytes])
+
     def truncate_rows(self, row_count: int) -> None:
         (block_count, offset), (hashed_count, digest) = divmod(row_count, BLOCK_POSITIONS), self._checkpoint
         self.open_rows = self._list_rows(block_count)[:offset]
@@ -93,8 +97,7 @@ class SyntheticStage:
 
     def create_cache(self, blocks: Sequence[KvBlock], rows: bytes = b"") -> SyntheticCache:
         cache = SyntheticCache(blocks)
-        for start in range(0, len(rows), self._row_bytes):
-            cache.append_row(rows[start : start + self._row_bytes])
+        cache.append_rows(rows, self._row_bytes)
         return cache
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:

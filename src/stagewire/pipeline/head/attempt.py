@@ -76,6 +76,11 @@ class HeadAttempt:
         return self.spec.input_count + len(self.token_ids)
 
     @property
+    def output_count(self) -> int:
+        """With the tokens of earlier attempts."""
+        return self.position_count - self.spec.prompt_count
+
+    @property
     def reserved_block_count(self) -> int:
         return self.spec.count_reserved_blocks(self.position_count)
 

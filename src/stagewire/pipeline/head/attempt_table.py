@@ -299,8 +299,7 @@ class HeadAttemptTable:
             self.batcher.update_plan()
         # A reader that is short of CPU time lowers its limit.
         attempt.token_limit = token_limit if len(attempt.readers) == 1 else max(token_limit, attempt.token_limit)
-        output_count = attempt.position_count - attempt.spec.prompt_count
-        if attempt.is_held and not attempt.is_closed and output_count < attempt.token_limit:
+        if attempt.is_held and not attempt.is_closed and attempt.output_count < attempt.token_limit:
             attempt.is_held = False
             self.batcher.add_token(attempt)
 

@@ -25,6 +25,7 @@ class _Stream:
     known_count: int  # Of the attempt's own tokens, which `source` has.
     mean_draft_count: float = 0.0  # In one lap.
     mean_accepted_count: float = 0.0
+    mean_offered_count: float = 0.0  # The suffix drafts that would pay if every stream had as many.
 
 
 class DraftPlanner:
@@ -38,6 +39,7 @@ class DraftPlanner:
         self._actor = actor
         self._worker = worker
         self._streams: dict[HeadAttempt, _Stream] = {}
+        self._offered_count = 0.0  # The sum of `mean_offered_count`.
 
     def update_plan(self, cost: PipelineCost, stream_count: int, batch_size: int, lap_s: float) -> None:
         self.threshold.update_plan(cost, stream_count, batch_size, lap_s)
@@ -52,24 +54,31 @@ class DraftPlanner:
     def remove_attempt(self, attempt: HeadAttempt) -> None:
         if attempt in self.waiting:
             self._end_wait(attempt)
-        if (stream := self._streams.pop(attempt, None)) and not isinstance(stream.source, SuffixMatcher):
-            stream.source.close()
+        if stream := self._streams.pop(attempt, None):
+            self._offered_count -= stream.mean_offered_count
+            if not isinstance(stream.source, SuffixMatcher):
+                stream.source.close()
 
     def choose_drafts(self, attempt: HeadAttempt) -> bool:
         """Set `attempt.draft_ids` and return True, or else set them later and then call `handle_drafts`."""
-        stream = self._get_stream(attempt)
+        stream, threshold = self._get_stream(attempt), self.threshold
         new_ids, stream.known_count = attempt.token_ids[stream.known_count :], len(attempt.token_ids)
-        min_probability = self.threshold.compute_min_probability(stream.mean_draft_count, stream.mean_accepted_count)
-        max_count = self._count_allowed_drafts(attempt) if min_probability < 1 else 0
+        min_probability = threshold.compute_min_probability(stream.mean_draft_count, stream.mean_accepted_count)
+        max_count = min(self._count_allowed_drafts(attempt), threshold.compute_max_count(stream.mean_draft_count))
+        max_count = int(max_count) if min_probability < 1 else 0
+        forced_ids = attempt.spec.sampling.forced_token_ids[attempt.output_count : attempt.output_count + max_count]
+        if isinstance(stream.source, SuffixMatcher):
+            stream.source.append_tokens(new_ids)
+            attempt.draft_ids = list(forced_ids) or self._match_suffix(
+                stream, stream.source, max_count, min_probability
+            )
         stream.mean_draft_count *= 1 - LAP_WEIGHT
         stream.mean_accepted_count *= 1 - LAP_WEIGHT
         if isinstance(stream.source, SuffixMatcher):
-            stream.source.append_tokens(new_ids)
-            attempt.draft_ids = stream.source.propose_drafts(max_count, min_probability) if max_count else []
             return True
-        future = stream.source.request_drafts(new_ids, max_count, min_probability)
-        if future.done():
-            attempt.draft_ids = future.result()
+        future = stream.source.request_drafts(new_ids, 0 if forced_ids else max_count, min_probability)
+        if future.done() or forced_ids:
+            attempt.draft_ids = list(forced_ids) or future.result()
             return True
         self._wait_for_drafts(attempt, future)
         return False
@@ -84,6 +93,20 @@ class DraftPlanner:
             stream.mean_draft_count += LAP_WEIGHT * draft_count
             stream.mean_accepted_count += LAP_WEIGHT * accepted_count
 
+    def _match_suffix(
+        self, stream: _Stream, matcher: SuffixMatcher, max_count: int, min_probability: float
+    ) -> list[int]:
+        """`min_probability` assumes that all streams have drafts. With suffixes, this one may be the only one."""
+        offered_count = len(matcher.propose_drafts(max_count, min_probability)) if max_count else 0
+        other_count = max(0.0, self._offered_count - stream.mean_offered_count)
+        stream.mean_offered_count += LAP_WEIGHT * (offered_count - stream.mean_offered_count)
+        self._offered_count = other_count + stream.mean_offered_count
+        if not offered_count:
+            return []
+        own_count = max(1.0, stream.mean_offered_count)
+        counts = stream.mean_draft_count, stream.mean_accepted_count, own_count / (own_count + other_count)
+        return matcher.propose_drafts(offered_count, self.threshold.compute_min_probability(*counts))
+
     def _count_allowed_drafts(self, attempt: HeadAttempt) -> int:
         """A resumed attempt first passes the positions that its predecessor may have had in flight.
 
@@ -93,7 +116,7 @@ class DraftPlanner:
         if attempt.is_replay and len(attempt.token_ids) <= MAX_DRAFT_TOKENS:
             return 0
         output_limit = min(attempt.spec.sampling.max_tokens, attempt.token_limit)
-        return max(0, min(self.max_count, output_limit - (attempt.position_count - attempt.spec.prompt_count) - 1))
+        return max(0, min(self.max_count, output_limit - attempt.output_count - 1))
 
     def _get_drafter(self) -> Drafter | None:
         loaded = self._worker.loaded
@@ -105,6 +128,7 @@ class DraftPlanner:
         if stream is not None and not isinstance(stream.source, SuffixMatcher):
             return stream
         if (drafter := self._get_drafter()) is not None or stream is None:
+            self.remove_attempt(attempt)
             spec = attempt.spec
             token_ids = array("I", spec.packed_token_ids) + attempt.token_ids
             source = (

@@ -1,8 +1,9 @@
 """Observes every forward pass from inside the model, so that I4 to I6 do not rely on what a stage reports."""
 
-from functools import partial
+from dataclasses import dataclass
 
 from msgspec.structs import replace
+from xxhash import xxh3_64
 
 from stagewire.launcher.event_logs import Event
 from stagewire.model.synthetic import SyntheticCache, SyntheticStage
@@ -39,26 +40,28 @@ class ComputeChecker:
                 self._stages[stage_index].forward([cache], [1], activation)
                 self._reference_states.add((stage_index, cache.digest.intdigest()))
 
-    def _observe_passes(self, machine: Machine) -> None:
-        if isinstance(machine, StageMachine):
-            machine.backend.handle_pass = partial(self._check_pass, machine)
+    def is_reference_state(self, stage_index: int, cache: SyntheticCache, row_count: int) -> bool:
+        """Return whether the first `row_count` rows of `cache` are those of a reference run."""
+        digest = cache.digest
+        if row_count != cache.row_count:
+            rows = b"".join([*(memoryview(block) for block in cache.blocks), *cache.open_rows])
+            digest = xxh3_64(rows[: row_count * self._cluster.config.model.kv_bytes_per_token])
+        return (stage_index, digest.intdigest()) in self._reference_states
 
-    def _check_pass(self, machine: StageMachine, stage_index: int, cache: SyntheticCache) -> None:
-        if machine.node.stage.worker.is_probing:  # A probe belongs to no request and no epoch.
-            return
-        process = machine.process
+    def check_epoch(self, process: SimulatedProcess) -> None:
         start = self._current_epochs.get(process.node_id)
         if start is None:
-            self._add_violation("I4", process, "computed outside any epoch")
+            self.add_violation("I4", process, "computed outside any epoch")
         elif (start["pipeline"], start["epoch"]) in self._superseded_epochs:
-            self._add_violation("I4", process, f"computed in the superseded epoch {start['epoch']}")
-        if (stage_index, cache.digest.intdigest()) not in self._reference_states:
-            self._add_violation(
-                "I5", process, f"reached a KV state of {cache.row_count} rows that no reference run has"
-            )
+            self.add_violation("I4", process, f"computed in the superseded epoch {start['epoch']}")
 
-    def _add_violation(self, invariant: str, process: SimulatedProcess, description: str) -> None:
+    def add_violation(self, invariant: str, process: SimulatedProcess, description: str) -> None:
         self._violations.append(f"{invariant}: at {self._cluster.world.now:.3f} s, {process.host} {description}")
+
+    def _observe_passes(self, machine: Machine) -> None:
+        if isinstance(machine, StageMachine):
+            has_drafts = self._cluster.config.model.draft_acceptance is not None
+            machine.backend.observer = _StageObserver(self, machine, has_drafts)
 
     def _handle_event(self, event: Event) -> None:
         if event["event"] == "epoch_ended":
@@ -73,3 +76,34 @@ class ComputeChecker:
         for (pipeline, epoch), other in self._started_epochs.items():
             if other is not start and pipeline == start["pipeline"] and set(other["members"]) & set(start["members"]):
                 self._superseded_epochs.add((pipeline, min(epoch, start["epoch"])))
+
+
+@dataclass(frozen=True, slots=True)
+class _StageObserver:
+    checker: ComputeChecker
+    machine: StageMachine
+    has_drafts: bool
+
+    def check_pass(self, stage_index: int, cache: SyntheticCache, position_count: int) -> None:
+        """Only the first position of a segment is never a draft. The next segment's check covers those that remain."""
+        if not self._is_probing():
+            self.checker.check_epoch(self.machine.process)
+            row_count = cache.row_count - (position_count - 1 if self.has_drafts else 0)
+            if not self.checker.is_reference_state(stage_index, cache, row_count):
+                self._add_violation("I5", f"reached a KV state of {row_count} rows that no reference run has")
+
+    def check_read(self, stage_index: int, cache: SyntheticCache, row_count: int) -> None:
+        is_checked = self.has_drafts and not self._is_probing()  # Otherwise `check_pass` has covered every row.
+        if is_checked and not self.checker.is_reference_state(stage_index, cache, row_count):
+            self._add_violation("I6", f"stored a KV state of {row_count} rows that no reference run has")
+
+    def check_truncation(self, row_count: int, shared_count: int) -> None:
+        if row_count < shared_count:
+            self._add_violation("I6", f"rewound to {row_count} rows, after it had shared {shared_count}")
+
+    def _is_probing(self) -> bool:
+        """A probe belongs to no request and no epoch."""
+        return self.machine.node.stage.worker.is_probing
+
+    def _add_violation(self, invariant: str, description: str) -> None:
+        self.checker.add_violation(invariant, self.machine.process, description)

@@ -6,7 +6,15 @@ from random import Random
 
 from msgspec.structs import replace
 
-from stagewire.config import ClusterConfig, ComputeConfig, Config, EntryConfig, ModelConfig, StageConfig
+from stagewire.config import (
+    MAX_DRAFT_TOKENS,
+    ClusterConfig,
+    ComputeConfig,
+    Config,
+    EntryConfig,
+    ModelConfig,
+    StageConfig,
+)
 from stagewire.entry.request_log.ids import SHARD_COUNT
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.model.interface import BLOCK_POSITIONS
@@ -77,6 +85,7 @@ STORE_KINDS = (
     "load_hang",
 )
 FIRST_EXPIRY_SEED = 2_000_000  # From this seed on, requests have priority classes, and expire during the run.
+FIRST_DRAFT_SEED = 3_000_000  # From this seed on, streams have draft tokens.
 LOSS_KINDS = ("site_loss", "double_loss", "returning_disk")  # Without other faults, these must need no operator.
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
@@ -142,9 +151,25 @@ def _choose_fault_weights(random: Random, seed: int) -> dict[str, int]:
 
 def choose_shape(seed: int) -> RunShape:
     """Each run enables a random subset of the fault kinds, because one kind can mask the bugs that another finds."""
+    if seed >= FIRST_DRAFT_SEED:
+        return _choose_draft_shape(seed)
     if seed >= FIRST_EXPIRY_SEED:
         return _choose_expiry_shape(seed)
     return _choose_store_shape(seed) if seed >= FIRST_STORE_SEED else _choose_general_shape(seed)
+
+
+def _choose_draft_shape(seed: int) -> RunShape:
+    """Most of a pass is its fixed cost, as with a real model, so that drafts pay."""
+    random, shape = Random(f"draft shape {seed}"), _choose_general_shape(seed)
+    pass_ms = random.choice((30.0, 100.0, 100.0, 300.0))
+    row_ms = pass_ms * random.choice((0.0, 0.01, 0.05, 0.1))
+    config = replace(
+        shape.config,
+        model=replace(shape.config.model, draft_acceptance=random.choice((0.3, 0.5, 0.7, 0.7, 0.9, 1.0))),
+        compute=ComputeConfig(row_ms, row_ms * random.choice((0.1, 1.0)), pass_ms),
+        stage=replace(shape.config.stage, max_draft_tokens=random.choice((1, 4, 17, MAX_DRAFT_TOKENS))),
+    )
+    return dataclasses.replace(shape, config=config, priorities=random.choice(((), (), tuple(Priority))))
 
 
 def _choose_expiry_shape(seed: int) -> RunShape:
