@@ -7,15 +7,8 @@ import msgspec
 from stagewire.actor import Message
 from stagewire.pipeline.messages import EndReason, EpochMessage, Location, PositionRange, SequenceSpec, Token
 
-
-class DraftTokens(msgspec.Struct, array_like=True, gc=False):
-    """The tokens of a segment that has drafts or follows some. They replace all drafts from its first position on."""
-
-    token_ids: list[int]
-    committed_count: int  # The tokens of the positions before this one are known to be the sampler's.
-    number: int  # Counts the attempt's `DraftTokens` from 1.
-
-
+# A sampled token and its drafts, if a segment has drafts or follows some. The token commits all earlier positions.
+DraftTokens = list[int]
 # Attempt id, first position, number of positions, and the tokens of decoded positions (else 0).
 Segment = tuple[str, int, int, int | DraftTokens]
 

@@ -97,14 +97,14 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
                 if isinstance(tokens, int):
                     token_ids += sequence.chain.token_ids[position : position + count]
                 else:
-                    token_ids += tokens.token_ids
+                    token_ids += tokens
             payload = work.payload = model.embed_tokens(token_ids)
         model.forward(caches, counts, payload)
         for sequence, (_, start, count, tokens) in zip(sequences, segments, strict=True):
             end = start + count
             if not isinstance(tokens, int):  # Only the positions that this segment commits may be read (I6).
-                start = sequence.draft_positions.start if sequence.draft_positions else start
-                sequence.draft_positions, end = range(tokens.committed_count, end), tokens.committed_count
+                earlier, sequence.draft_positions = sequence.draft_positions, range(start + 1, end)
+                start, end = earlier.start if earlier else start, start + 1
             if self.reads_rows or start // BLOCK_POSITIONS < end // BLOCK_POSITIONS:
                 work.updates = work.updates or []
                 work.updates.append(self._read_state(sequence, start, end))
@@ -132,7 +132,7 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
                     state = sequence.sampling_state = SamplingState(spec.sampling, token_ids, spec.prompt_count)
                 sequences.append(sequence)
                 states.append(state)
-                draft_ids.append(() if isinstance(tokens, int) else tokens.token_ids[1:])
+                draft_ids.append(() if isinstance(tokens, int) else tokens[1:])
                 activations.append(payload[offset - (1 + len(draft_ids[-1])) * size : offset])
         work.tokens, model = [], self.loaded.model
         if not states:

@@ -8,19 +8,19 @@ from stagewire.pipeline.execution.sequence import Sequence
 from stagewire.pipeline.stage_messages import DraftTokens
 
 
-def accept_drafts(sequence: Sequence, position: int, tokens: DraftTokens) -> bool:
-    """Continue `sequence` with `tokens` at `position`. Return False and change nothing unless they come next."""
-    committed_ids, draft_ids = sequence.chain.token_ids, sequence.draft_ids
-    if tokens.number != sequence.draft_number + 1 or not len(committed_ids) <= position <= sequence.next_position:
+def accept_drafts(sequence: Sequence, position: int, token_ids: DraftTokens) -> bool:
+    """Continue `sequence` at `position`. Return False and change nothing unless that is uncommitted, or the next.
+
+    Each segment commits its first position, so its duplicate fails this check.
+    """
+    committed_ids = sequence.chain.token_ids
+    if not len(committed_ids) <= position <= sequence.next_position:
         return False
-    draft_ids[position - len(committed_ids) :] = tokens.token_ids
-    new_count = tokens.committed_count - len(committed_ids)
-    committed_ids.extend(draft_ids[:new_count])
-    del draft_ids[:new_count]
-    sequence.draft_number, sequence.next_position = tokens.number, position + len(tokens.token_ids)
+    committed_ids.extend(sequence.draft_ids[: position - len(committed_ids)])
+    committed_ids.append(token_ids[0])
+    sequence.draft_ids, sequence.next_position = token_ids[1:], position + len(token_ids)
     return True
 
 
 def is_duplicate(sequence: Sequence, position: int, tokens: int | DraftTokens) -> bool:
-    """Classify a segment that does not come next. Any other reveals a lost one."""
-    return position < sequence.next_position if isinstance(tokens, int) else tokens.number <= sequence.draft_number
+    return position < sequence.next_position

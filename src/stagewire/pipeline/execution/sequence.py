@@ -25,7 +25,6 @@ class Sequence:
     position_time_s: float = 0.0  # As in `OpenSequence`.
     late_sample: LateSample | None = None  # Cancelled when the sequence closes.
     draft_ids: list[int] = field(default_factory=list)  # Of the uncommitted positions after `chain.token_ids`.
-    draft_number: int = 0  # Of the latest `DraftTokens`.
     token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That the last stage has sent.
     logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.
     # A forward pass owns the remaining fields, so the device's thread may change them.

@@ -42,7 +42,6 @@ class HeadAttempt:
     processed_position: int = 0
     next_token_id: int = 0  # Sampled, and not yet sent.
     draft_ids: list[int] = field(default_factory=list)  # They follow that token, until its lap has finished.
-    draft_number: int = 0  # Of its latest `DraftTokens`.
     has_uncommitted_rows: bool = False  # On the stages, from its latest segment.
     is_held: bool = False  # That token waits for credit.
     started_at: float = 0.0  # When it got its KV capacity.

@@ -67,8 +67,8 @@ def _count_reserved_blocks(attempt: HeadAttempt) -> int:
 
 
 def _count_filled_blocks(attempt: HeadAttempt) -> int:
-    """Once it has sent drafts, any lap may add their rows. They stay within its reservation."""
-    if not attempt.draft_number:
+    """While it sends drafts, any lap may add their rows. They stay within its reservation."""
+    if not attempt.has_uncommitted_rows:
         return count_blocks(attempt.position_count)
     return min(count_blocks(attempt.position_count + MAX_DRAFT_TOKENS), attempt.reserved_block_count)
 

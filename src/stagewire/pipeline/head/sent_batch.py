@@ -22,8 +22,7 @@ class SentBatch(msgspec.Struct, gc=False):
         position, count = attempt.sent_position, 1 + len(attempt.draft_ids)
         tokens: int | DraftTokens = attempt.next_token_id
         if count > 1 or attempt.has_uncommitted_rows:
-            attempt.draft_number, attempt.has_uncommitted_rows = attempt.draft_number + 1, count > 1
-            tokens = DraftTokens([attempt.next_token_id, *attempt.draft_ids], position + 1, attempt.draft_number)
+            tokens, attempt.has_uncommitted_rows = [attempt.next_token_id, *attempt.draft_ids], count > 1
             self.draft_count += count - 1
         self.attempts.append(attempt)
         self.segments.append((attempt.spec.attempt_id, position, count, tokens))
