@@ -2,8 +2,8 @@
 
     python -m benchmarks.first_tokens chat mixed agent --links fast slow --pipelines 2 --duration 60 --seeds 2
 
-A case is a workload on one kind of link. Its seeds are pooled. `slow` links have the unequal rates and the latency
-of small virtual machines. The simulator has no CPU time, so `targets.py` measures the figures of one host.
+A case is a workload on one kind of link. Its seeds are pooled. `slow` links have the unequal rates, the latency and
+the stalls of small virtual machines. The simulator has no CPU time, so `targets.py` measures the figures of one host.
 """
 
 import argparse
@@ -29,6 +29,7 @@ WARMUP_S = 8.0
 POLL_INTERVAL_S = 0.005
 # In activations/s. The slowest of a pipeline's seven links then carries 700 to 3,000.
 MEDIAN_LINK_RATE, LINK_RATE_SIGMA, MIN_LINK_RATE = 2900, 0.45, 700
+MEDIAN_STALL_S, STALL_SIGMA, MAX_STALL_S, STALL_INTERVAL_S = 0.008, 1.0, 0.2, 0.16  # 8% of the time.
 SLOW_LINK = LinkConditions(delay_s=0.001, jitter_s=0.002)
 
 
@@ -128,10 +129,19 @@ def limit_links(cluster, pipeline_count, random):
     return min_rates
 
 
+def generate_stalls(random):
+    """Yield the durations for which a machine's host withholds its cores, and then grants them, in turn."""
+    while True:
+        yield min(random.lognormvariate(math.log(MEDIAN_STALL_S), STALL_SIGMA), MAX_STALL_S)
+        yield random.expovariate(1 / STALL_INTERVAL_S)
+
+
 def run_case(name, links, seed, options):
     with SimulatedCluster(seed, replace(CONFIG, model=replace(CONFIG.model, stage_count=options.stages))) as cluster:
         link_rates = limit_links(cluster, options.pipelines, Random(seed)) if links == "slow" else {}
         world = cluster.start(options.pipelines).world
+        for stage in cluster.stages if links == "slow" else ():
+            cluster.pause_repeatedly(stage, generate_stalls(world.create_random()))
         world.run_for(1)
         rate = options.pipelines * Workload(WorkloadSpec(), CONFIG.model).compute_capacity(CONFIG.compute) / 2
         spec = WorkloadSpec(name=name, seed=seed, first_prompt_tokens=32)

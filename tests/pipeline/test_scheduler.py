@@ -13,7 +13,6 @@ from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.execution.device import InlineDevice
 from stagewire.pipeline.execution.forward_pass import ForwardPass
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import find_longest_gap, start_streams
 
 
@@ -33,14 +32,17 @@ def test_long_prompt_advances_and_less_than_doubles_the_gaps_of_other_streams(cl
     assert find_longest_gap(clients) < 2 * median_gap_s
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="beside 15 streams, a long prompt takes 3.1 times its device time"
-)
 def test_long_prompt_takes_under_three_times_its_device_time(cluster):
     start_streams(cluster.start(pipeline_count=1), 15)
-    with expect_symptom():
-        assert run_long_prompt(cluster) < 3
+    assert run_long_prompt(cluster) < 2.5
+
+
+def test_standing_queue_of_prompts_gets_only_a_third_of_a_stage(cluster):
+    stream = start_streams(cluster.start(pipeline_count=1), 15)[0].stream
+    for first_token_id in range(6):
+        cluster.submit_request(range(first_token_id, first_token_id + 4000), SamplingParams(max_tokens=1))
+    cluster.world.run_for(2)
+    assert statistics.mean(stream.get_token_gaps()[-8:]) == pytest.approx(1.5 * 15 * 0.005, rel=0.05)
 
 
 def test_each_pass_occupies_its_stage_for_the_configured_delays(cluster, monkeypatch):

@@ -13,7 +13,8 @@ FRAME_OVERHEAD_S = 50e-6
 EFFICIENT_FRAME_BYTES = 2**19  # Smaller frames cost more CPU time for each byte.
 FRAME_HEADER_BYTES = 200  # Of a micro-batch, with those of TCP and IP.
 NOTICEABLE_DELAY_S = 0.1  # A user does not notice a shorter pause in a stream, so none is worth a reaction.
-PROMPT_SHARE = 1 / 3  # Of a device, while tokens wait too, unless a token interval is configured.
+READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
+PROMPT_SHARE = 1 / 3  # The least share of a device while tokens wait too, unless a token interval is configured.
 REPLAY_SHARE = 3 / 4  # Replays cannot be refused. The remainder keeps a mass replay from silencing healthy streams.
 MAX_FIXED_COST_SHARE = 1 / 16  # A larger batch saves too little to repay the time for which it holds a stage.
 MIN_BATCHING_GAIN = 1.03
@@ -140,10 +141,13 @@ class PipelineCost(msgspec.Struct, array_like=True):
 
     def predict_position_time(self, stream_count: int = 0, context_count: float = 0.0) -> float:
         """Return the seconds between two prompt positions, beside `stream_count` decoding streams."""
+        return max(self.predict_device_position_time(stream_count, context_count), self.slowest_link_s)
+
+    def predict_device_position_time(self, stream_count: int = 0, context_count: float = 0.0) -> float:
         slowest = self.slowest
         device_s = (slowest.position_s + context_count * slowest.context_s) * (1 + MAX_FIXED_COST_SHARE)
         if stream_count:
             device_s /= 1 - min(stream_count / self.stage_count, 1) * (1 - PROMPT_SHARE)
         fixed_s = slowest.fixed_s + slowest.expert_s + FRAME_OVERHEAD_S
         chunk_overhead_s = fixed_s * self.activation_bytes / MAX_POOLED_BYTES
-        return max(device_s + chunk_overhead_s, self.slowest_link_s)
+        return device_s + chunk_overhead_s

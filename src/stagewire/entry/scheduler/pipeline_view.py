@@ -14,7 +14,7 @@ from stagewire.config import EntryConfig
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.head_link import HeadLink
 from stagewire.entry.scheduler.view_index import ViewIndex
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, READING_TOKEN_TIME_S
 from stagewire.pipeline.messages import (
     MAX_RUNNING_ATTEMPTS,
     Location,
@@ -119,7 +119,7 @@ class PipelineView:
         if self._has_new_cost:
             cost, counts = self.status.cost, range(1, MAX_RUNNING_ATTEMPTS + 1)
             default_s = max(
-                settings.READING_TOKEN_TIME_S, settings.MAX_SLOWDOWN * (cost.stage_count * cost.predict_occupancy(1))
+                READING_TOKEN_TIME_S, settings.MAX_SLOWDOWN * (cost.stage_count * cost.predict_occupancy(1))
             )
             max_s = max(config.token_interval_target_s or default_s, cost.predict_round_trip())
             limit, self._has_new_cost = config.max_streams_per_pipeline or self._stream_limit, False

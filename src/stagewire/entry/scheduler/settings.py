@@ -27,7 +27,6 @@ MAX_PREFIX_WAIT_S = 2.0  # For the stages to confirm a cached prefix.
 WAITING_COUNT_TIMEOUT_S = 1.0  # For another entry node's count of waiting positions, during an outage.
 RESERVE_FRACTION = 0.1  # Of a limit. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
-READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
 MAX_SLOWDOWN = 3  # For a pipeline that is slower than that: the most streams for each of its stages.
 RECOVERY_TIME_S = 15.0  # Lost pipelines count towards the stream limit for this long, in which most are regrouped.
 MAX_RECOVERY_LOAD = 2.0  # As a multiple of the limit of those that remain.

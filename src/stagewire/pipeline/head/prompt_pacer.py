@@ -5,7 +5,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PROMPT_SHARE, REPLAY_SHARE, PipelineCost
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PROMPT_SHARE, READING_TOKEN_TIME_S, REPLAY_SHARE, PipelineCost
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.sent_batch import SentBatch
 from stagewire.pipeline.links.window import MIN_FRAME_COUNT
@@ -15,6 +15,10 @@ from stagewire.transport.interface import Clock
 
 PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 4  # The bulk lanes cannot overflow their mailbox.
 MIN_PROMPT_SHARE = 1 / 10  # However short the configured token interval is.
+MAX_UNQUEUED_SHARE = 1 / 2  # It at most doubles the token time.
+UNQUEUED_TOKEN_INTERVAL_S = 0.8 * READING_TOKEN_TIME_S  # The remainder is for jitter.
+# A link's estimate falls at each stall of either machine, and a window that followed it would leave the link idle.
+LINK_WINDOW_GAIN = 2
 # An input yields to a higher class only while it will finish this early, which leaves time for those that overtake it.
 MAX_YIELDING_WAIT_S = (MAX_QUEUE_TIME_S + MAX_TOKEN_WAIT_S) / 2
 YIELDING_DELAY_FACTOR = 5 / 4  # Its window shrinks while tokens take longer than this multiple of their least time.
@@ -35,12 +39,13 @@ class PromptPacer:
         self.attempts: list[HeadAttempt] = []  # With unsent input, by deadline.
         self.configured_interval_s: float | None = None
         self.share = 0.0  # Of a stage, while tokens wait too.
-        self.position_time_s = 0.0
+        self.position_time_s = 0.0  # At the sustained share.
         self.mixes_batches = False  # Whether tokens join the chunks' passes.
         self.is_yielding = False  # To the streams of a higher class.
         self._clock = clock
         self._cost = cost
         self._decode = DecodePlan()
+        self._sustained_share = 0.0  # That of a standing queue.
         self._sent_chunk_count = self._finished_chunk_count = 0
         self._backlog_start_count = 0  # `_sent_chunk_count` when there last were fewer chunks in flight than stages.
         self._is_ring_full = False
@@ -93,19 +98,22 @@ class PromptPacer:
     def update_plan(self, cost: PipelineCost, decode: DecodePlan) -> None:
         self._cost, self._decode = cost, decode
         self.position_time_s = cost.estimate_position_time(decode.stream_count)
-        self.share = PROMPT_SHARE
+        share = PROMPT_SHARE
         if self.configured_interval_s is not None:
-            share = 1 - decode.token_time_s / self.configured_interval_s
-            self.share = min(max(share, MIN_PROMPT_SHARE), REPLAY_SHARE)
-        self.is_yielding = False
+            share = min(max(1 - decode.token_time_s / self.configured_interval_s, MIN_PROMPT_SHARE), REPLAY_SHARE)
+        self.is_yielding, unqueued_share = False, 0.0
         if self.attempts:
             self.attempts.sort(key=lambda attempt: attempt.compute_deadline(self.position_time_s))
             first = self.attempts[0]
-            self.is_yielding = first.input_priority < decode.top_priority and self._are_inputs_early()
-            if self.is_yielding:
-                self.share = min(self.share, first.priority.min_share)
-            elif first.is_replay and first.input_priority >= decode.top_priority:
-                self.share = REPLAY_SHARE
+            if first.input_priority < decode.top_priority:
+                self.is_yielding = self._are_inputs_early()
+                share = min(share, first.priority.min_share) if self.is_yielding else share
+            elif first.is_replay:
+                share = REPLAY_SHARE
+            elif self.configured_interval_s is None and self._is_unqueued(first):
+                unqueued_share = min(1 - decode.token_time_s / UNQUEUED_TOKEN_INTERVAL_S, MAX_UNQUEUED_SHARE)
+        self.share, self._sustained_share = max(share, unqueued_share), share
+        if self.attempts:
             self._plan_chunks()
 
     def get_token_slack(self) -> float:
@@ -116,12 +124,21 @@ class PromptPacer:
         if not self._decode.stream_count:
             return NOTICEABLE_DELAY_S
         token_time_s = max(self._predict_decode_occupancy(), self._decode.token_time_s - self._cost.ring_time_s)
-        return max(token_time_s * self.share / (1 - self.share), NOTICEABLE_DELAY_S / 4)
+        return max(token_time_s * self._sustained_share / (1 - self._sustained_share), NOTICEABLE_DELAY_S / 4)
 
     def _predict_decode_occupancy(self) -> float:
         """Return the seconds for which one token of every stream occupies the slowest stage or link."""
         decode = self._decode
         return -(-decode.stream_count // decode.batch_size) * self._cost.predict_occupancy(decode.batch_size)
+
+    def _is_unqueued(self, attempt: HeadAttempt) -> bool:
+        """Return whether `attempt` has waited no longer than it would need alone.
+
+        A larger share then only concentrates a delay that the streams have anyway. For a standing queue, it would
+        slow them permanently.
+        """
+        own_s = (attempt.spec.input_count - attempt.start_position) * self.position_time_s
+        return self._clock.now() - attempt.opened_at < own_s + NOTICEABLE_DELAY_S
 
     def _are_inputs_early(self) -> bool:
         """Return whether every queued input would finish within `MAX_YIELDING_WAIT_S` at the usual share."""
@@ -155,5 +172,5 @@ class PromptPacer:
         # TCP fills a long link only from a backlog.
         retransmission_s = 2 * max(0.0, cost.ring_time_s - NOTICEABLE_DELAY_S)
         lap_s = cost.predict_round_trip(0, size) + cost.ring_time_s + waiting_s + retransmission_s
-        window = lap_s / cost.predict_position_time()
+        window = lap_s / max(cost.predict_device_position_time(), cost.slowest_link_s / LINK_WINDOW_GAIN)
         self._window_positions = int(min(max(window, 2 * cost.stage_count * size), max_window))
