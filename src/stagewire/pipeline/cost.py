@@ -18,6 +18,7 @@ PROMPT_SHARE = 1 / 3  # The least share of a device while tokens wait too, unles
 REPLAY_SHARE = 3 / 4  # Replays cannot be refused. The remainder keeps a mass replay from silencing healthy streams.
 MAX_FIXED_COST_SHARE = 1 / 16  # A larger batch saves too little to repay the time for which it holds a stage.
 MIN_BATCHING_GAIN = 1.03
+COST_TOLERANCE = 0.02
 SETUP_ROUND_TRIPS = 4  # Of a fetch. A new connection takes three, and the question takes one.
 
 
@@ -106,6 +107,19 @@ class PipelineCost(msgspec.Struct, array_like=True):
                 if (time_s := max(self.predict_round_trip(size) - queueing_s, busy_s)) * MIN_BATCHING_GAIN < best_s:
                     best_size, best_s = size, time_s
         return best_size, max(best_s, self.predict_round_trip(best_size))
+
+    def has_similar_token_times(self, other: "PipelineCost") -> bool:
+        """Return whether `plan_decode` would differ only by noise: each of its terms is within `COST_TOLERANCE`."""
+        slowest, other_slowest = self.slowest, other.slowest
+        row_s = max(slowest.token_s, self.slowest_link_s)
+        row_error_s = abs(row_s - max(other_slowest.token_s, other.slowest_link_s))
+        fixed_error_s = abs(slowest.fixed_s + slowest.expert_s - other_slowest.fixed_s - other_slowest.expert_s)
+        lap_s = self.predict_round_trip()
+        return (
+            row_error_s <= COST_TOLERANCE * row_s
+            and fixed_error_s <= COST_TOLERANCE * (slowest.fixed_s + row_s)
+            and abs(lap_s - other.predict_round_trip()) <= COST_TOLERANCE * lap_s
+        )
 
     def choose_chunk_size(self, backlog_count: int) -> int:
         """Return the prompt positions of a micro-batch that finishes `backlog_count` positions soonest.

@@ -1,11 +1,12 @@
 """What the drivers and followers of one entry node share."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 from stagewire.actor import Actor, ActorAddress, Message
 from stagewire.entry.request_log.ids import get_shard, parse_request_id
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.requests.messages import REQUEST_ACTOR_ID, Progress, split_batch
+from stagewire.entry.token_range import MAX_MESSAGE_BYTES
 from stagewire.membership import MemberStatus
 from stagewire.transport.interface import NodeId
 
@@ -66,8 +67,11 @@ class RequestContext:
         self.actor.send(ActorAddress(node_id, REQUEST_ACTOR_ID), message)
 
     def send_progress(
-        self, node_id: NodeId, items: Iterable[Progress], create_message: Callable[[list[Progress]], Message]
+        self, node_id: NodeId, items: list[Progress], create_message: Callable[[list[Progress]], Message]
     ) -> None:
+        if sum([progress.tokens.count_bytes() for progress in items]) <= MAX_MESSAGE_BYTES:
+            self.send_message(node_id, create_message(items))
+            return
         parts = (part for progress in items for part in progress.split_progress())
         for batch in split_batch(parts, lambda progress: progress.tokens):
             self.send_message(node_id, create_message(batch))

@@ -25,6 +25,7 @@ from stagewire.transport.interface import NodeId, Timer
 # Between heartbeats, for all requests together. A takeover gets later tokens from stage 0, and recomputes them only if
 # the pipeline was lost too.
 MAX_PROGRESS_PER_S = 400
+MAX_PROGRESS_INTERVAL_S = HEARTBEAT_INTERVAL_S / 4  # A longer one gains too little over the heartbeats alone.
 
 
 class DriverTable:
@@ -106,6 +107,8 @@ class DriverTable:
     def schedule_progress(self, driver: Driver) -> None:
         if not self._pending_drivers:
             interval_s = len(self.drivers) / MAX_PROGRESS_PER_S + 2 * self.context.actor.system.timer_delay_s
+            if interval_s > MAX_PROGRESS_INTERVAL_S:
+                return
             self._progress_timer = self.context.actor.call_later(interval_s, self._flush_progress)
         self._pending_drivers[driver] = None
 

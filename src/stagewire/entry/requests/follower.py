@@ -35,6 +35,7 @@ class KnownDriver:
 class Follower:
     request_id: str
     created_at: float
+    heard_at: float  # From any driver, or else `created_at`.
     check_at: float = 0.0  # No check for a takeover starts earlier.
     tokens: TokenRange = field(default_factory=lambda: TokenRange(""))
     drivers: dict[NodeId, KnownDriver] = field(default_factory=dict)
@@ -42,10 +43,6 @@ class Follower:
     cancelled_at: float = -math.inf  # When a query announced a cancel.
     avoidable_stall_s: float = 0.0  # Every driver has been stalled for so long, while this node was not.
     has_mismatch: bool = False
-
-    @property
-    def heard_at(self) -> float:
-        return max((driver.heard_at for driver in self.drivers.values()), default=self.created_at)
 
 
 def age_report(report: DriverReport, age_s: float) -> DriverReport:

@@ -54,7 +54,8 @@ class FollowerTable:
 
     def add_follower(self, request_id: str) -> Follower:
         if request_id not in self.followers:
-            self.followers[request_id] = Follower(request_id, self._context.get_running_time())
+            now = self._context.get_running_time()
+            self.followers[request_id] = Follower(request_id, now, now)
         return self.followers[request_id]
 
     def restore_follower(self, request_id: str, saved: SavedProgress | None) -> None:
@@ -71,9 +72,17 @@ class FollowerTable:
     def build_saved_progress(self) -> dict[str, SavedProgress]:
         saved = {}
         for request_id, follower in self.followers.items():
-            checkpoint = choose_checkpoint(self.list_reports(follower), follower.tokens.end_index)
+            checkpoint = self._choose_saved_checkpoint(follower)
             saved[request_id] = SavedProgress(follower.tokens, checkpoint.stalled_s, checkpoint.delivered_count)
         return saved
+
+    def _choose_saved_checkpoint(self, follower: Follower) -> Checkpoint:
+        token_count = follower.tokens.end_index
+        if len(follower.drivers) == 1:  # Nearly every request. `choose_checkpoint` has the same result.
+            [driver] = follower.drivers.values()
+            if driver.token_count >= token_count and not driver.checkpoint.is_stalled:
+                return driver.checkpoint
+        return choose_checkpoint(self.list_reports(follower), token_count)
 
     def list_reports(self, follower: Follower) -> list[DriverReport]:
         now, get_allowance_s = self._context.get_running_time(), self._context.get_stall_allowance_s
@@ -101,14 +110,15 @@ class FollowerTable:
         now, latency_s = context.get_running_time(), context.get_round_trip_s(node_id) / 2
         forwarded: defaultdict[NodeId, list[Progress]] = defaultdict(list)
         for progress in batch.items:
-            follower = (
-                self.add_follower(progress.request_id) if progress.driver else self.followers.get(progress.request_id)
-            )
+            follower = self.followers.get(progress.request_id)
+            if follower is None and progress.driver:
+                follower = self.add_follower(progress.request_id)
             if follower is None or not (progress.driver or node_id in follower.drivers):
                 continue
             status = progress.driver or replace(follower.drivers[node_id].status, status="running", is_stalled=False)
             checkpoint = advance_checkpoint(progress.checkpoint, latency_s)
             driver = follower.drivers[node_id] = KnownDriver(status, checkpoint, progress.tokens.end_index, now)
+            follower.heard_at = now
             if not _merge_tokens(follower, progress.tokens):
                 incomplete_ids.append(progress.request_id)
             if batch.is_release:
@@ -153,19 +163,21 @@ class FollowerTable:
         min_time = self._context.get_running_time() - FOLLOWER_RETENTION_S
         self._resumed_at = {node_id: time for node_id, time in self._resumed_at.items() if time > min_time}
         for follower in self.followers.values():
-            statuses = [driver.status for driver in follower.drivers.values()]
-            is_avoidable = bool(statuses) and all(
-                status.is_stalled
-                and (status.fingerprint in advancing_models if status.fingerprint else advancing_models)
-                for status in statuses
-            )
+            is_avoidable = False
+            for driver in follower.drivers.values():
+                fingerprint = driver.status.fingerprint
+                is_avoidable = driver.status.is_stalled and (
+                    fingerprint in advancing_models if fingerprint else bool(advancing_models)
+                )
+                if not is_avoidable:
+                    break
             follower.avoidable_stall_s = follower.avoidable_stall_s + elapsed_s if is_avoidable else 0.0
 
-    def is_orphan(self, follower: Follower) -> bool:
-        """Return whether it is this member's turn to take the request over."""
-        now, drivers = self._context.get_running_time(), follower.drivers
+    def is_orphan(self, follower: Follower, now: float) -> bool:
+        """Return whether it is this member's turn to take the request over. `now` is the running time."""
         if now - follower.heard_at <= LOST_DRIVER_TIMEOUT_S and not follower.avoidable_stall_s:
             return False
+        drivers = follower.drivers
         client_wait_s = max(map(self._get_client_wait_s, drivers.values()), default=0.0)
         silence_s = now - follower.heard_at - max(SILENT_DRIVER_TIMEOUT_S, client_wait_s)
         overdue_s = max(silence_s, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S)
@@ -197,11 +209,11 @@ class FollowerTable:
 
 def _merge_tokens(follower: Follower, tokens: TokenRange) -> bool:
     """Return False if earlier tokens are missing. Only the drivers of the recorded request send tokens."""
-    if not (tokens.end_index or tokens.finish_reason):
+    if not (tokens.token_ids or tokens.start_index or tokens.finish_reason):
         return True
     if follower.tokens.digest != tokens.digest:
         follower.tokens = TokenRange(tokens.digest)
-    if follower.tokens.conflicts_with(tokens):
+    if tokens.start_index < len(follower.tokens.token_ids) and follower.tokens.conflicts_with(tokens):
         follower.has_mismatch = True
         return True
     return follower.tokens.extend_range(tokens)

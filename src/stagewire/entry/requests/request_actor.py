@@ -208,12 +208,12 @@ class RequestActor(Actor):
         for follower in self._followers.values():
             # Without an unfinished row here, its driver has probably missed the outcome.
             lacks_row = follower.request_id not in unfinished_ids and now - follower.created_at > HEARTBEAT_INTERVAL_S
-            if now >= follower.check_at and (lacks_row or follower.has_mismatch or self._is_orphan(follower)):
+            if now >= follower.check_at and (lacks_row or follower.has_mismatch or self._is_orphan(follower, now)):
                 follower.check_at = math.inf
                 self.spawn_task(self._check_follower(follower))
 
-    def _is_orphan(self, follower: Follower) -> bool:
-        return follower.request_id not in self._drivers and self.follower_table.is_orphan(follower)
+    def _is_orphan(self, follower: Follower, now: float) -> bool:
+        return follower.request_id not in self._drivers and self.follower_table.is_orphan(follower, now)
 
     async def _check_follower(self, follower: Follower) -> None:
         """Only a majority can tell that a request is unfinished, and that it has no driver that advances."""
@@ -243,7 +243,8 @@ class RequestActor(Actor):
         if record.fingerprint == INVALID_FINGERPRINT:
             return await self.fail_if_invalid(stored, record)
         is_needed = all(report.driver.is_stalled and follower.avoidable_stall_s for report in known.live_reports)
-        is_current = self._followers.get(follower.request_id) is follower and self._is_orphan(follower)
+        now = self.context.get_running_time()
+        is_current = self._followers.get(follower.request_id) is follower and self._is_orphan(follower, now)
         if known.has_majority and is_needed and is_current and not self.is_draining:
             self.take_over_request(record, stored, known, "driver_stalled" if known.live_reports else "orphan")
         return stored

@@ -14,7 +14,7 @@ from stagewire.config import EntryConfig
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.head_link import HeadLink
 from stagewire.entry.scheduler.view_index import ViewIndex
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, READING_TOKEN_TIME_S
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, READING_TOKEN_TIME_S, PipelineCost
 from stagewire.pipeline.messages import (
     MAX_RUNNING_ATTEMPTS,
     Location,
@@ -60,7 +60,8 @@ class PipelineView:
     _peak_at: float = 0.0
     _stream_limit: int = 1
     _has_new_cost: bool = True  # Since `_stream_limit` was computed.
-    _token_times: dict[int, float] = field(default_factory=dict)  # By stream count, for the current status.
+    _predicted_cost: PipelineCost = field(default_factory=PipelineCost)  # When `_token_times` was last cleared.
+    _token_times: dict[int, float] = field(default_factory=dict)  # By stream count.
 
     @property
     def is_ready(self) -> bool:
@@ -163,7 +164,8 @@ class PipelineView:
             self.index.record_state_change()
         self.backlog_count = sum(prefill.position_count for prefill in status.prefills)
         self.status_received.set()
-        if is_new or status.cost != old.cost:
+        if is_new or not status.cost.has_similar_token_times(self._predicted_cost):
+            self._predicted_cost = status.cost
             self._token_times.clear()
             self._has_new_cost = True
         unreported, self.unreported = self.unreported, []
