@@ -54,7 +54,7 @@ OPENCODE_CONFIG = {
 CONTINUE_MODEL = {"name": "stagewire", "provider": "openai", "model": MODEL_ID, "apiBase": "{url}/v1"}
 CONTINUE_CONFIG = {"name": "stagewire", "version": "1.0.0", "models": [CONTINUE_MODEL | {"apiKey": API_KEY}]}
 CODEX_COMMAND = ["codex", "exec", "--skip-git-repo-check", "--sandbox", "workspace-write"]
-PATCH = f"*** Begin Patch\n*** Add File: {SECRET}.txt\n+é \"quoted\"\n*** End Patch\n"
+PATCH = f'*** Begin Patch\n*** Add File: {SECRET}.txt\n+é "quoted"\n*** End Patch\n'
 # The command before the prompt, the files in the home directory, and the model's first answer.
 PROGRAMS = {
     "claude": (["claude", "-p"], {}, format_call("Read", file_path="{home}/notes.txt")),
@@ -125,7 +125,10 @@ def write_model(directory):
     config |= {"vocab_size": encoder.get_vocab_size(), "eos_token_id": encoder.token_to_id("<|im_end|>")}
     (directory / "config.json").write_text(json.dumps(config))
     (directory / "tokenizer_config.json").write_text(json.dumps({"chat_template": QWEN_TEMPLATE}))
-    matrices = [*(f"self_attn.{name}_proj" for name in "qkvo"), *(f"mlp.{name}_proj" for name in ("gate", "up", "down"))]
+    matrices = [
+        *(f"self_attn.{name}_proj" for name in "qkvo"),
+        *(f"mlp.{name}_proj" for name in ("gate", "up", "down")),
+    ]
     layer = dict.fromkeys(matrices, (64, 64)) | dict.fromkeys(["input_layernorm", "post_attention_layernorm"], (64,))
     shapes = {f"layers.{index}.{name}": shape for index in range(2) for name, shape in layer.items()}
     shapes |= {"embed_tokens": (config["vocab_size"], 64), "norm": (64,)}
