@@ -82,7 +82,7 @@ def main():
         return parse_generation_request(body, endpoint, backend, tokenizer, config, segment_cache=cache)
 
     print("format      prompt tokens  first turn ms  later turn ms  text token us  call token us")
-    for turn_count in (0, 190):
+    for turn_count in (0, 216):
         bodies = create_bodies(turn_count)
         bodies["completions"] = {"prompt": parse_body(json.dumps(bodies["chat"]).encode(), "chat").prompt_ids}
         for endpoint, document in bodies.items():

@@ -57,7 +57,7 @@ def create_tasks(directory):
     return [{"task": name, **common, **options} for name, options in TASKS.items()]
 
 
-def evaluate_model(directory, model, **arguments):
+def evaluate_model(directory, model, /, **arguments):
     """Return the scores, and the response to each request."""
     started_at = time.monotonic()
     output = lm_eval.simple_evaluate(model, arguments, create_tasks(directory), device="cpu", bootstrap_iters=0)

@@ -150,6 +150,35 @@ def test_response_stream_survives_the_loss_of_its_entry_node(cluster):
     assert isinstance(call.parsed_arguments, Report)
 
 
+def test_message_stream_survives_the_loss_of_its_entry_node(cluster):
+    anthropic = importlib.import_module("anthropic")
+    request = {
+        "model": MODEL,
+        "messages": MESSAGES,
+        "tools": [{"name": "report", "input_schema": Report.model_json_schema()}],
+    }
+    options = {"max_tokens": 128, "tool_choice": {"type": "tool", "name": "report"}, "metadata": {"user_id": "ada"}}
+    with run_proxy(cluster.entry_urls) as url:
+        client = anthropic.Anthropic(base_url=url, api_key=API_KEY, max_retries=0)
+        with inject_fault(cluster, "entry"), client.messages.stream(**request, **options) as stream:
+            event_types, message = [event.type for event in stream], stream.get_final_message()
+        expected = client.messages.create(**request, **options)
+        prompt_count = client.messages.count_tokens(**request).input_tokens
+    assert [event_types.count(name) for name in ("message_start", "content_block_start", "message_stop")] == [1, 1, 1]
+    assert (message.content[0].input, message.stop_reason) == (expected.content[0].input, "tool_use")
+    assert isinstance(Report.model_validate(message.content[0].input), Report)
+    assert expected.usage.cache_read_input_tokens == prompt_count - expected.usage.input_tokens > 0
+
+
+def test_scores_of_a_prompt_depend_on_neither_a_fault_nor_the_cache(cluster):
+    request = {"model": MODEL, "prompt": " ".join(map(str, range(130))), "max_tokens": 1, "echo": True, "logprobs": 1}
+    client = openai.OpenAI(max_retries=0)
+    with inject_fault(cluster):
+        interrupted = client.completions.create(user="ada", **request)
+    assert interrupted.choices == client.completions.create(user="ada", **request).choices
+    assert len(interrupted.choices[0].logprobs.token_logprobs) == interrupted.usage.prompt_tokens + 1
+
+
 @pytest.mark.parametrize("model_class", ["OpenAIResponsesModel", "OpenAIChatCompletionsModel"])
 async def test_agents_sdk_finishes_a_tool_loop(cluster, model_class):
     agents, cities = importlib.import_module("agents"), []
