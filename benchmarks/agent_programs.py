@@ -203,9 +203,9 @@ def main():
         backend = "benchmarks.agent_programs:ScriptedBackend"
         model = ModelConfig(backend, directory, 2, aliases=(MODEL_ID, ALIAS), max_context_tokens=CONTEXT_TOKENS)
         options = {"api_keys": [API_KEY], "environment": {"PYTHONPATH": os.pathsep.join(sys.path)}}
-        with LocalCluster(Config(model=model), pipeline_count=1, **options) as cluster:
-            with run_proxy(cluster.entry_urls) as url:
-                results = [run_program(cluster, url, name, Path(directory, name)) for name in names]
+        cluster = LocalCluster(Config(model=model), pipeline_count=1, **options)
+        with cluster, run_proxy(cluster.entry_urls) as url:
+            results = [run_program(cluster, url, name, Path(directory, name)) for name in names]
     sys.exit(0 if all(results) else 1)
 
 

@@ -31,7 +31,7 @@ CAPITALS = {
     "Laos": "Vientiane",
 }
 CAPITALS |= {"Ghana": "Accra", "Nepal": "Kathmandu", "Malta": "Valletta", "Oman": "Muscat", "Togo": "Lomé"}
-MAX_LOGPROB_ERROR = 0.1  # Of one continuation. Keys and values are cached in 16 bits.
+MAX_LOGPROB_ERROR = 0.02  # Of one continuation, or of one text.
 TASKS = {
     "choice": {"output_type": "multiple_choice", "doc_to_choice": "choices", "doc_to_target": "label"},
     "generation": {"output_type": "generate_until", "generation_kwargs": {"until": ["\n"], "max_gen_toks": 8}},
