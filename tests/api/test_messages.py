@@ -89,7 +89,7 @@ async def test_error_has_the_shape_of_its_api(api, fields, error, expected):
         ("messages", [QUESTION, {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "a"}]}], "[1]"),
         ("messages", [{"role": "user", "content": "word " * 40_000}], "prompt is too long"),
         ("tools", [{"name": "f"}], "input_schema"),
-        ("tools", [{"type": "function", "name": "f"}], "tools[0].type"),
+        ("tools", [{"type": "function", "name": "f"}], "Unknown tool type"),
         ("tool_choice", {"type": "tool", "name": "absent"}, "absent"),
         ("output_config", {"format": {"type": "json_schema", "schema": {}}}, "plain text"),
         ("mcp_servers", [{"url": "x"}], "not supported"),

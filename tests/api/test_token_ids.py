@@ -1,8 +1,12 @@
 """Prompts of token ids, and the routes that count and encode tokens, with the synthetic model."""
 
+import tracemalloc
+
 import pytest
 from msgspec.structs import replace
 
+from stagewire.api.errors import ApiError
+from stagewire.api.parsing import parse_generation_request
 from stagewire.entry.scheduler import ServedModel
 from tests.support.http_api import CONFIG, MODEL, OTHER_API_KEY, compute_reference_text, serve_scripted_api
 
@@ -32,7 +36,7 @@ async def test_token_ids_give_the_answer_of_their_text(api, fields):
         ([2**70], "index 0"),
         ([1, 2.5], "prompt[1]"),
         ([True], "prompt[0]"),
-        ([1, "a"], "several prompts"),
+        ([1, "a"], "one list of token ids"),
         ([[1], [2]], "several prompts"),
         ([], "no tokens"),
         ([[]], "no tokens"),
@@ -44,6 +48,17 @@ async def test_invalid_token_ids_are_refused(api, prompt, expected_text):
     status, body = await post_json(api, "/v1/completions", {"prompt": prompt})
     assert (status, body["error"]["param"]) == (400, "prompt")
     assert expected_text in body["error"]["message"]
+
+
+@pytest.mark.parametrize("last_item", [b"1", b'"a"'])
+def test_oversized_list_is_refused_without_being_decoded(last_item):
+    body = b'{"prompt": [%b%b]}' % (b"[]," * 1_000_000, last_item)
+    tracemalloc.start()
+    with pytest.raises(ApiError):
+        parse_generation_request(body, None, MODEL.backend, MODEL.tokenizer, CONFIG)
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak_bytes < 5 * len(body)
 
 
 async def test_token_ids_reach_only_the_cache_of_their_key_and_user(api):

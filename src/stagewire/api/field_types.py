@@ -1,5 +1,6 @@
 """The objects in a request body. Each accepts its shape in chat completions and its shape in the Responses API."""
 
+import re
 from typing import Annotated, Literal
 
 import msgspec
@@ -8,9 +9,10 @@ from msgspec import UNSET, Meta, UnsetType
 from stagewire.model.chat import JsonObject, ResponseSchema
 
 ToolName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/-]{1,128}\Z")]  # Nothing that JSON would escape.
+_ToolType = Annotated[str, Meta(max_length=64)]
 CallId = Annotated[str, Meta(max_length=512)]
-# Besides those with which this server's models can work, the Responses API has tools that the server runs or defines.
-_HOSTED_TOOL_TYPES = (
+# The tools of the Responses API that the server runs, or whose schemas only OpenAI's models know.
+_HOSTED_TYPE_PATTERN = re.compile(
     r"(web_search|computer)\w{0,32}|file_search|code_interpreter|image_generation|mcp|tool_search|(local_)?shell"
     "|apply_patch|programmatic_tool_calling"
 )
@@ -131,16 +133,18 @@ class CustomFormat(msgspec.Struct):
 
 
 class ToolDefinition(FunctionDefinition, kw_only=True):
-    type: Annotated[str, Meta(pattern=rf"^(function|custom|namespace|{_HOSTED_TOOL_TYPES})\Z")]
+    type: _ToolType
     function: FunctionDefinition | None = None
     format: CustomFormat | None = None  # Of a custom tool.
-    tools: "list[ToolDefinition]" = []  # Of a namespace.
+    tools: "list[ToolDefinition] | None" = None  # Of a namespace.
     namespace: ToolName | None = None  # In `allowed_tools`.
 
     def __post_init__(self) -> None:
+        if self.is_hosted and not _HOSTED_TYPE_PATTERN.fullmatch(self.type):
+            raise ValueError(f"Unknown tool type {self.type!r}")
         if self.get_function().name is None and not self.is_hosted:
             raise ValueError("Object missing required field `name`")
-        if any(tool.type not in ("function", "custom") for tool in self.tools):
+        if any(tool.type not in ("function", "custom") for tool in self.tools or ()):
             raise ValueError("A namespace can have only function and custom tools")
 
     @property
@@ -157,7 +161,7 @@ class AllowedTools(msgspec.Struct):
 
 
 class ToolSelection(AllowedTools, kw_only=True):
-    type: Annotated[str, Meta(pattern=rf"^(function|custom|allowed_tools|{_HOSTED_TOOL_TYPES})\Z")]
+    type: _ToolType
     namespace: ToolName | None = None
     name: ToolName | None = None
     function: FunctionDefinition | None = None

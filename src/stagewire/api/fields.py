@@ -48,7 +48,7 @@ _STRUCTURED_FIELDS = frozenset([*_STRUCTURED_FIELD_TYPES, "output_config", "outp
 FIELD_TYPES: dict[str, Any] = {
     **_STRUCTURED_FIELD_TYPES,
     "model": _ShortString,
-    "prompt": str | list[int | str | list[int]],
+    "prompt": str | tuple[str],  # Or token ids, for `read_integers`.
     "messages": list[field_types.InputItem],
     "input": str | list[field_types.InputItem],
     "instructions": str,
@@ -90,6 +90,7 @@ _FIELD_HINTS = {
     "prompt": " Send one string, or one list of token ids.",
     "messages": " Only text, function calls and their results are supported.",
     "input": " Only text, function calls and their results are supported.",
+    "tools": " Only /v1/responses accepts other tools than functions.",
 }
 
 # Parameters of other servers that would change the answer, with the values, besides null, at which they do not.
@@ -118,6 +119,7 @@ _IGNORED_FIELDS = frozenset(
 
 _OBJECT_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ITEMS_DECODER = msgspec.json.Decoder(list[dict[str, msgspec.Raw]])
+_INTEGERS_DECODER = msgspec.json.Decoder(list[int | list[int]])
 _JSON_DECODER = msgspec.json.Decoder()
 _SCHEMA_KEY_PATTERN = re.compile(rb'"(?:tools|(?:response_|output_)?format)"|\\u00[5-7]')  # A key may have escapes.
 _NULL = msgspec.Raw(b"null")
@@ -175,10 +177,15 @@ class RequestFields:
         self.read_value(name)
         return self._decode_value(name, _JSON_DECODER)
 
-    def count_numbers(self, name: str) -> int:
-        """Return the length of a list of numbers without decoding it, or 0 if the field has a string."""
-        value = bytes(self._values[name])
-        return 0 if b'"' in value else value.count(b",") + 1
+    def has_string(self, name: str) -> bool:
+        return b'"' in bytes(self._values[name])
+
+    def count_integers(self, name: str) -> int:
+        """Return a bound on the size of what `read_integers` would decode. It is exact for a list that is not empty."""
+        return bytes(self._values[name]).count(b",") + 1
+
+    def read_integers(self, name: str) -> list[int | list[int]]:
+        return list(self._decode_value(name, _INTEGERS_DECODER))
 
     def read_conversation_ids(self) -> frozenset[str]:
         return decode_conversation_ids(self._values)

@@ -1,5 +1,6 @@
 """The objects in a request body of Anthropic's Messages API."""
 
+import re
 from typing import Annotated, Literal
 
 import msgspec
@@ -7,6 +8,9 @@ from msgspec import Meta
 
 from stagewire.api.field_types import CallId, ToolName
 from stagewire.model.chat import JsonObject
+
+# The tools that Anthropic's servers run, or whose schemas only its models know.
+_HOSTED_TYPE_PATTERN = re.compile(r"\w+_[0-9]{8}|tool_search_tool_\w+|mcp_toolset")
 
 
 class TextBlock(msgspec.Struct, tag="text"):
@@ -74,9 +78,7 @@ class Message(msgspec.Struct):
 
 
 class Tool(msgspec.Struct):
-    """A tool whose `type` ends with a date runs on Anthropic's servers, or has a schema that only its models know."""
-
-    type: Annotated[str, Meta(pattern=r"^(custom|\w+_[0-9]{8}|tool_search_tool_\w+)\Z")] | None = None
+    type: Annotated[str, Meta(max_length=64)] | None = None
     name: ToolName | None = None
     description: str | None = None
     input_schema: JsonObject | None = None
@@ -84,6 +86,8 @@ class Tool(msgspec.Struct):
     defer_loading: bool | None = None
 
     def __post_init__(self) -> None:
+        if self.is_hosted and not _HOSTED_TYPE_PATTERN.fullmatch(self.type or ""):
+            raise ValueError(f"Unknown tool type {self.type!r}")
         for name in () if self.is_hosted else ("name", "input_schema"):
             if getattr(self, name) is None:
                 raise ValueError(f"Object missing required field `{name}`")

@@ -109,13 +109,11 @@ def _encode_text(fields: RequestFields, tokenizer: Tokenizer, context_tokens: in
 
 
 def read_prompt_text(fields: RequestFields) -> str | None:
-    """Return None if `prompt` is neither a string nor a list of one."""
-    if fields.count_numbers("prompt"):
+    """Return None if `prompt` has no string, as with token ids."""
+    if not fields.has_string("prompt"):
         return None
-    value = fields.read_value("prompt")
-    if isinstance(value, list) and len(value) == 1:
-        [value] = value
-    return value if isinstance(value, str) else None
+    value: str | tuple[str] = fields.read_value("prompt")
+    return value if isinstance(value, str) else value[0]
 
 
 def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Prompt:

@@ -1,5 +1,7 @@
 """Token ids that a client sends. They may be control tokens, as the text of a plain prompt may spell those out."""
 
+from typing import cast
+
 from stagewire.api.errors import ContextLengthError, InvalidRequestError
 from stagewire.api.fields import RequestFields, create_unsupported_error
 from stagewire.model.interface import Tokenizer
@@ -10,11 +12,10 @@ def read_token_ids(fields: RequestFields, name: str, tokenizer: Tokenizer, conte
     vocabulary_size: int | None = getattr(tokenizer, "vocabulary_size", None)
     if vocabulary_size is None:
         raise create_unsupported_error(name, "as token ids by this model")
-    if (count := fields.count_numbers(name)) >= context_tokens:  # Millions of ids are not decoded.
+    if (count := fields.count_integers(name)) >= context_tokens:  # Millions of ids are not decoded.
         raise ContextLengthError(name, count, context_tokens)
-    token_ids = fields.read_value(name)
-    if len(token_ids) == 1 and isinstance(token_ids[0], list):
-        token_ids = token_ids[0]
+    items = fields.read_integers(name)
+    token_ids = cast(list[int], items[0] if len(items) == 1 and isinstance(items[0], list) else items)
     if not {int}.issuperset(map(type, token_ids)):
         raise InvalidRequestError(name, f"`{name}` has several prompts. Send one string, or one list of token ids.")
     if token_ids and not 0 <= min(token_ids) <= max(token_ids) < vocabulary_size:
@@ -23,4 +24,4 @@ def read_token_ids(fields: RequestFields, name: str, tokenizer: Tokenizer, conte
             f"The token id at index {index} of `{name}` is not in the model's range of 0 to {vocabulary_size - 1}."
         )
         raise InvalidRequestError(name, message)
-    return list(token_ids)
+    return token_ids

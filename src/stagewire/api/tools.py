@@ -67,7 +67,7 @@ def _list_members(definitions: Iterable[ToolDefinition]) -> Iterator[tuple[ToolD
     """Yield each function or custom tool, with its namespace."""
     for definition in definitions:
         if definition.type == "namespace":
-            yield from ((member, definition) for member in definition.tools)
+            yield from ((member, definition) for member in definition.tools or ())
         elif not definition.is_hosted:
             yield definition, None
 
@@ -76,7 +76,10 @@ def _convert_tool(definition: ToolDefinition, namespace: ToolDefinition | None) 
     """The description of a namespace, which may be long, begins only that of its first tool."""
     function = definition.get_function()
     name = qualify_name(namespace.name if namespace else None, function.name)
-    texts = [namespace.description if namespace and definition is namespace.tools[0] else None, function.description]
+    texts = [
+        namespace.description if namespace and namespace.tools and definition is namespace.tools[0] else None,
+        function.description,
+    ]
     parameters = function.parameters or _NO_PARAMETERS
     if definition.type == "custom":
         parameters = _CUSTOM_PARAMETERS
@@ -104,7 +107,9 @@ def _read_tool_choice(fields: RequestFields, tools: tuple[Tool, ...]) -> ToolCho
         }
         choice = ToolChoice(_select_tools(tools, names), allowed.mode == "required", is_parallel)
     else:
-        message = f"`tool_choice` requires the hosted tool {selection.type!r}, but this server runs no tools."
+        message = (
+            f"`tool_choice` has the type {selection.type!r}, which is no function. This server runs no hosted tool."
+        )
         raise InvalidRequestError("tool_choice", message, "unsupported_parameter")
     if choice.is_required and not choice.tools:
         raise InvalidRequestError("tool_choice", "`tool_choice` requires a call, but allows no function of `tools`.")
