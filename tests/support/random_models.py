@@ -14,7 +14,7 @@ SIZES = {"hidden_size": SIZE, "intermediate_size": SIZE, "num_key_value_heads": 
 
 
 def write_random_model(directory, *, noise=0.0, family="plain", **changes):
-    """All models have the same weights, apart from `noise`, so they can draft for each other."""
+    """Models can draft for each other: `noise` and further layers change the common weights' output only a little."""
     directory.mkdir()
     vocab_size = TinyModel(directory, family).encoder.get_vocab_size() + changes.pop("padding_count", 0)
     config = CONFIG_JSON | SIZES | {"vocab_size": vocab_size} | changes
@@ -25,8 +25,9 @@ def write_random_model(directory, *, noise=0.0, family="plain", **changes):
         return (values + noise * errors) * scale
 
     tensors |= {name: create_matrix(MAX_VOCAB_SIZE, 0.5)[:vocab_size] for name in ("model.embed_tokens", "lm_head")}
-    for layer in (f"model.layers.{index}" for index in range(config["num_hidden_layers"])):
-        tensors |= {f"{layer}.{name}": create_matrix(SIZE, 0.12) for name in MATRICES}
+    for index in range(config["num_hidden_layers"]):
+        layer, scale = f"model.layers.{index}", 0.12 if index < CONFIG_JSON["num_hidden_layers"] else 0.04
+        tensors |= {f"{layer}.{name}": create_matrix(SIZE, scale) for name in MATRICES}
         tensors |= {f"{layer}.{name}_layernorm": np.ones(SIZE) for name in ("input", "post_attention")}
     save_file(
         {f"{name}.weight": item.astype(np.float32) for name, item in tensors.items()}, directory / "model.safetensors"

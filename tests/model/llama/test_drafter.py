@@ -1,11 +1,13 @@
 """The draft model of `model.draft`. Needs the extra `transformers`."""
 
+import functools
 import gc
 import math
 import random
 import threading
 import time
 import weakref
+from types import SimpleNamespace
 
 import pytest
 
@@ -75,8 +77,13 @@ def join_threads(name):
             assert not thread.is_alive()
 
 
+@functools.cache
+def load_reference(name):
+    return ReferenceModel(create_config(name))
+
+
 def generate_tokens(name, prompt_ids, sampling):
-    return ReferenceModel(create_config(name)).generate(prompt_ids, sampling).token_ids
+    return load_reference(name).generate(prompt_ids, sampling).token_ids
 
 
 def draw_prompt(token_count, seed=0):
@@ -221,14 +228,53 @@ def test_failed_step_leaves_suffix_drafts(model_name, monkeypatch, capfd):
     assert len(request_drafts(stage.drafter.open_sequence(GREEDY, [5], 1), [])) == 5
 
 
-def test_useless_draft_model_runs_only_probes(model_name, tmp_path, passes):
+def test_hung_step_delays_only_one_request(model_name):
+    stage, may_run, is_running = load_stage(model_name, model_name), threading.Event(), threading.Event()
+    sequence = stage.drafter.open_sequence(GREEDY, [5], 1)
+    stage.drafter._submit_command(lambda: is_running.set() or may_run.wait())
+    assert is_running.wait(120) and sequence.request_drafts([], 5, 0.0).cancel()
+    assert sequence.request_drafts([6], 5, 0.0).result(0) == []
+    may_run.set()
+    wait_until(lambda: len(request_drafts(sequence, [])) == 5)
+
+
+def test_slow_steps_stop_until_a_probe_is_quick(model_name, passes, monkeypatch):
+    clock, run_pass = SimpleNamespace(now=0.0, step_s=0.6, draft_count=0), draft_model.DraftModel._run_pass
+
+    def run_slow_pass(*arguments):
+        clock.now += clock.step_s
+        return run_pass(*arguments)
+
+    def count_steps(lap_count):
+        passes.clear()
+        for _ in range(lap_count):
+            clock.now += 0.5
+            new_ids = [expected.pop(0) for _ in range(1 + clock.draft_count)]
+            clock.draft_count = len(request_drafts(sequence, new_ids, 3))
+        return len(passes)
+
+    monkeypatch.setattr(draft_model.DraftModel, "_run_pass", run_slow_pass)
+    monkeypatch.setattr(drafter, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(drafter, "_AVERAGE_WEIGHT", 1)
+    monkeypatch.setattr(drafter, "PROBE_SHARE", 1 / 16)
+    stage, expected = load_stage(model_name, model_name), generate_tokens(model_name, [5], GREEDY)
+    sequence = stage.drafter.open_sequence(GREEDY, [5], 1)
+    count_steps(10)
+    assert count_steps(60) <= 12
+    clock.step_s = 0.01
+    count_steps(30)
+    assert count_steps(10) >= 10
+
+
+def test_useless_draft_model_stops(model_name, tmp_path, passes, monkeypatch):
+    monkeypatch.setattr(drafter, "PROBE_SHARE", 1e-9)
     stage, prompt_ids = load_stage(model_name, write_random_model(tmp_path / "draft", noise=9)), draw_prompt(20)
     sequence = stage.drafter.open_sequence(SAMPLED, prompt_ids, len(prompt_ids))
     for index, token_id in enumerate(generate_tokens(model_name, prompt_ids, SAMPLED)):
         if index == 200:
             passes.clear()
         sequence.request_drafts([token_id], 31, 0.3).result(120)
-    assert 0 < len(passes) <= 2 * 200 / drafter.PROBE_TOKENS
+    assert not passes
 
 
 def test_acceptance_follows_the_outcomes():

@@ -14,11 +14,15 @@ from stagewire.model.llama.token_weights import Logits, compute_weights, sum_wei
 class DraftContext:
     """`state.token_ids` has the sequence's tokens, and then those of `guesses`. The cache has a window of them."""
 
-    def __init__(self, sampling: SamplingParams, token_ids: Sequence[int], prompt_count: int) -> None:
+    def __init__(
+        self, sampling: SamplingParams, token_ids: Sequence[int], prompt_count: int, acceptance: AcceptanceTable
+    ) -> None:
         # A grammar's matcher cannot be rewound, and most tokens are the same without it.
         sampling = msgspec.structs.replace(sampling, grammar="", top_logprobs=None)
         self.state = SamplingState(sampling, list(token_ids), prompt_count)
-        self.is_sampled = sampling.temperature > 0
+        self._is_sampled = sampling.temperature > 0
+        self._acceptance = acceptance
+        self.acceptance_rate = acceptance.create_sequence_rate(self._is_sampled)
         self.guesses: list[Guess] = []
         self.cache: LlamaCache | None = None
         self.window_start = 0
@@ -33,12 +37,13 @@ class DraftContext:
     def pending_count(self) -> int:
         return len(self.state.token_ids) - self.processed_count
 
-    def append_tokens(self, new_ids: Sequence[int], acceptance: AcceptanceTable) -> None:
+    def append_tokens(self, new_ids: Sequence[int]) -> None:
         """Replace the guesses with the sampled tokens, and keep the rows of those that were right."""
         token_ids = self.state.token_ids
         valid_count = sampled_count = len(token_ids) - len(self.guesses)
         for guess, token_id in zip(self.guesses, new_ids, strict=False):
-            acceptance.record_outcome(guess, token_id)
+            self._acceptance.record_outcome(guess, token_id)
+            self.acceptance_rate.record_outcome(guess.token_id == token_id)
             if guess.token_id != token_id:
                 break
             valid_count += 1
@@ -63,11 +68,12 @@ class DraftContext:
         """
         state = self.state
         for logits, repeated_id in zip(rows, [*repeated_ids, None], strict=False):
-            if (token_id := sampler.sample_token(state, logits).token_id) is None:
+            is_forced = state.token_index < len(state.sampling.forced_token_ids)  # Stage 0 drafts those itself.
+            if is_forced or (token_id := sampler.sample_token(state, logits).token_id) is None:
                 return False
             weights = compute_weights(logits, float(logits.max()), state.sampling.temperature or 1.0)
             probability = int(weights[token_id]) / sum_weights(weights)
-            self.guesses.append(Guess(token_id, probability, self.is_sampled, token_id == repeated_id))
+            self.guesses.append(Guess(token_id, probability, self._is_sampled, token_id == repeated_id))
             state.token_ids.append(token_id)
             if token_id != repeated_id:
                 break

@@ -22,7 +22,8 @@ CHUNK_ROWS = 64  # Of one pass that catches up. A request with more pending toke
 IDLE_DELAY_S = 0.002  # A stage with queued work starts its next pass sooner.
 BUSY_SHARE = 1 / 8  # Of the time, for catching up beside a stage that is never idle.
 MIN_REPEAT_PROBABILITY = 0.1  # A repeated token costs one row of a step, and can save a whole step.
-PROBE_TOKENS = 16  # While steps do not pay, one runs after this many tokens, which keeps the rates current.
+PROBE_SHARE = 1 / 128  # Of the time, for steps that do not pay. They keep the rates and the step time current.
+_TIMED_STEP_COUNT = 4  # The quickest of them is the estimate, which no single stall can raise.
 _AVERAGE_WEIGHT = 1 / 8
 
 
@@ -82,12 +83,14 @@ class LlamaDrafter:
         self._activity = activity
         self._commands: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._is_stopped = False
+        self._is_late = False  # A request was cancelled during the thread's present work, which may never end.
         # Only the thread uses the remaining attributes.
         self._acceptance = AcceptanceTable()
         self._contexts: dict[LlamaDraftSequence, DraftContext] = {}
         self._jobs: dict[LlamaDraftSequence, _Job] = {}
         self._lagging: dict[LlamaDraftSequence, None] = {}  # In the order in which they catch up.
-        self._step_s = 0.0
+        self._step_times_s = deque([0.0], _TIMED_STEP_COUNT)
+        self._probe_due_at = 0.0
         self._chunk_due_at = 0.0
         threading.Thread(target=self._run_commands, name="drafter", daemon=True).start()
 
@@ -99,8 +102,9 @@ class LlamaDrafter:
         return sequence
 
     def submit_request(self, job: _Job, new_ids: list[int]) -> None:
-        if self._is_stopped:
+        if self._is_stopped or self._is_late:
             job.finish()
+        job.result.add_done_callback(self._handle_result)
         self._submit_command(partial(self._start_job, job, new_ids))
 
     def close_sequence(self, sequence: LlamaDraftSequence) -> None:
@@ -110,6 +114,10 @@ class LlamaDrafter:
         """End the thread, which refers to the weights."""
         self._is_stopped = True
         self._commands.put(None)
+
+    def _handle_result(self, result: Future[list[int]]) -> None:
+        if result.cancelled():
+            self._is_late = True
 
     def _submit_command(self, command: Callable[[], None]) -> None:
         if not self._is_stopped:
@@ -137,13 +145,14 @@ class LlamaDrafter:
         except queue.Empty:
             command = self._run_step if self._jobs else self._catch_up
         if command is not None:
+            self._is_late = False
             command()
         return command is not None
 
     def _open_context(
         self, sequence: LlamaDraftSequence, sampling: SamplingParams, token_ids: Sequence[int], prompt_count: int
     ) -> None:
-        sequence.context = self._contexts[sequence] = DraftContext(sampling, token_ids, prompt_count)
+        sequence.context = self._contexts[sequence] = DraftContext(sampling, token_ids, prompt_count, self._acceptance)
 
     def _close_context(self, sequence: LlamaDraftSequence) -> None:
         sequence.context = None
@@ -163,8 +172,9 @@ class LlamaDrafter:
             job.finish()
             return
         self._jobs[sequence] = job
-        context.append_tokens(new_ids, self._acceptance)
-        if job.max_count <= 0 or not self._model.reserve_cache(context, self._contexts.values()):
+        context.append_tokens(new_ids)
+        is_useful = time.monotonic() >= self._probe_due_at or self._does_step_pay(job, context, 1.0)
+        if not (job.max_count > 0 and is_useful and self._model.reserve_cache(context, self._contexts.values())):
             self._remove_work(sequence)
         elif context.pending_count > CHUNK_ROWS:
             self._lagging[sequence] = None
@@ -173,21 +183,18 @@ class LlamaDrafter:
             self._lagging.pop(sequence, None)
             job.max_count = min(job.max_count, self._model.max_draft_count)
             job.repeated_ids = job.repeated_ids[: job.max_count - 1]
-            if context.pending_count < PROBE_TOKENS and not self._does_step_pay(job, context, 1):
-                self._remove_work(sequence)
 
     def _does_step_pay(self, job: _Job, context: DraftContext, probability: float) -> bool:
         """`probability` is that of accepting all guesses so far. The unit of cost is the time per token."""
         sequence = job.sequence
-        step_cost = self._step_s * sequence.lap_tokens / sequence.lap_s if sequence.lap_s else 0.0
-        return probability * self._acceptance.get_mean_acceptance(context.is_sampled) >= job.min_probability + step_cost
+        step_cost = min(self._step_times_s) * sequence.lap_tokens / sequence.lap_s if sequence.lap_s else 0.0
+        return probability * context.acceptance_rate.value >= job.min_probability + step_cost
 
     def _run_step(self) -> None:
         self._jobs = {sequence: job for sequence, job in self._jobs.items() if not job.result.done()}
         if not (jobs := list(self._jobs.values())):
             return
         started_at, contexts = time.monotonic(), [self._contexts[job.sequence] for job in jobs]
-        row_count = sum(context.pending_count for context in contexts)
         all_rows = self._model.compute_logits(contexts, [job.repeated_ids for job in jobs])
         for job, context in zip(jobs, contexts, strict=True):
             rows = itertools.islice(all_rows, 1 + len(job.repeated_ids))
@@ -196,8 +203,8 @@ class LlamaDrafter:
             context.discard_rows(len(context.state.token_ids) - 1)
             job.repeated_ids = ()
             self._finish_if_complete(job, context, may_continue)
-        if row_count == len(jobs):
-            self._step_s += _AVERAGE_WEIGHT * (time.monotonic() - started_at - self._step_s)
+        self._step_times_s.append(time.monotonic() - started_at)
+        self._probe_due_at = started_at + min(self._step_times_s) / PROBE_SHARE
 
     def _finish_if_complete(self, job: _Job, context: DraftContext, may_continue: bool) -> None:
         draft_ids, probability = [], 1.0
