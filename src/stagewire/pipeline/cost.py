@@ -165,3 +165,10 @@ class PipelineCost(msgspec.Struct, array_like=True):
         fixed_s = slowest.fixed_s + slowest.expert_s + FRAME_OVERHEAD_S
         chunk_overhead_s = fixed_s * self.activation_bytes / MAX_POOLED_BYTES
         return device_s + chunk_overhead_s
+
+        return max(device_s + chunk_overhead_s, self.slowest_link_s)
+
+
+def remove_queueing(cost: PipelineCost) -> PipelineCost:
+    """Return `cost` without the time for which heartbeats wait at busy stages and links."""
+    return msgspec.structs.replace(cost, ring_time_s=cost.min_ring_time_s)

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from stagewire.config import EntryConfig
 from stagewire.entry.demand import WINDOW_S, DemandMeter, RefusalSample, Work, estimate_refused_rate, sum_work
 from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.pipeline.cost import remove_queueing
 from stagewire.pipeline.messages import count_admissible_blocks
 
 TARGET_UTILIZATION = 0.8  # Above it, random arrivals queue, and a lost pipeline leaves too little.
@@ -83,7 +84,7 @@ class LoadEstimator:
         token_count, prompt_count = self._capacity.iterate_pipeline_counts(served)
         refused_count = sum(self._capacity.iterate_pipeline_counts(refused))
         # Streams that shared cores or links slow down reach their limit with fewer tokens than the costs predict.
-        stream_count = sum(view.sequence_count / view.get_stream_limit(self._config) for view in views)
+        stream_count = sum(min(1.0, view.sequence_count / view.get_stream_limit(self._config)) for view in views)
         memory_count = sum(map(_measure_memory_share, views))
         work_count = token_count + prompt_count
         used_count = max(work_count, stream_count, memory_count)
@@ -111,10 +112,12 @@ def _add_delays(load: LoadView, views: Sequence[PipelineView]) -> None:
     """Clients that wait for each answer ask for no more than the capacity. Only their slowdown shows what they need."""
     prefills = (item for view in views for item in view.status.prefills)
     load.queue_s = max((item.waited_s for item in prefills if item.preceding_count), default=0.0)
-    counts = [(view, max(0, view.sequence_count - len(view.status.prefills))) for view in views]
+    counts = [
+        (remove_queueing(view.status.cost), max(0, view.sequence_count - len(view.status.prefills))) for view in views
+    ]
     if stream_count := sum(count for _, count in counts):
-        load.token_time_s = sum(count * view.predict_token_time(count) for view, count in counts) / stream_count
-        idle_s = sum(count * view.predict_token_time(1) for view, count in counts) / stream_count
+        load.token_time_s = sum(count * cost.plan_decode(count)[1] for cost, count in counts) / stream_count
+        idle_s = sum(count * cost.predict_round_trip() for cost, count in counts) / stream_count
         load.slowdown = load.token_time_s / idle_s
     if load.slowdown > MAX_PLANNED_SLOWDOWN:
         load.pipelines_needed = max(load.pipelines_needed, math.ceil(len(views) * load.slowdown / MAX_PLANNED_SLOWDOWN))

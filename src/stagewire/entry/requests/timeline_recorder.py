@@ -13,7 +13,7 @@ from stagewire.entry.requests.timeline_causes import (
 from stagewire.entry.scheduler.stream import Attempt, AttemptReason
 from stagewire.entry.timeline import Cause, Gap, TimedAttempt, Timeline, decode_timeline, encode_timeline
 from stagewire.membership import Membership
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, remove_queueing
 
 GAP_FACTOR = 2  # A wait is a gap if it exceeds this many token times by `NOTICEABLE_DELAY_S`.
 # The evidence for a cause arrives after its effect: with the next status, or once membership suspects the node.
@@ -56,7 +56,7 @@ class TimelineRecorder:
             local.node_id,
             local.qualified_address,
             view.sequence_count,
-            view.predict_token_time(1),
+            remove_queueing(view.status.cost).predict_round_trip(),
         )
         if attempts and attempts[-1].entry_id != local.node_id:
             timed.reason, timed.cause = (
