@@ -41,7 +41,7 @@ def test_utilization_is_the_offered_share_of_the_throughput(share, prompt_count,
         assert any("Utilization is" in problem.message for problem in view.problems) == (share >= 1)
         for stage in cluster.stages:
             stage.process.kill()
-        cluster.world.run_for(1)
+        cluster.world.run_for(2)
         load = cluster.get_view().load
         assert load.utilization is None and load.pipelines_needed >= view.load.pipelines_needed - 1
 
@@ -76,7 +76,7 @@ def test_reserved_kv_memory_counts():
     with create_cluster(config=config, cluster_type=ObservedCluster).start(entry_count=2) as cluster:
         [view] = cluster.entries[0].node.dispatcher.views.values()
         submit_prompt(cluster, 8 * view.status.cost.kv_capacity - 100, 100)
-        cluster.world.run_for(2)
+        cluster.world.run_for(10)
         load = cluster.get_view().load
         assert load.bottleneck == "kv_memory" and load.utilization >= 0.5
 

@@ -20,7 +20,7 @@ TIMELINE = Timeline(
     first_token_s=0.5,
     longest_gap_s=1.0,
     attempts=[TimedAttempt(0.25, "new", 3, 7, "entry-id", "entry:1", 1, 0.02, first_token_s=0.5)],
-    gaps=[Gap(0.75, 1.0, 2, Cause("stage_paused", "stage-id", "stage:1", 1))],
+    gaps=[Gap(0.75, 1.0, 2, Cause("stage_paused", "stage-id", "stage:1", 1, 3))],
 )
 
 

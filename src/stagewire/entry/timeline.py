@@ -16,6 +16,7 @@ class Cause(msgspec.Struct, frozen=True, array_like=True, gc=False):
     node_id: NodeId | None = None
     address: Address | None = None
     stage: int | None = None  # None for an entry node.
+    pipeline: int | None = None
 
 
 class TimedAttempt(msgspec.Struct, array_like=True, gc=False):

@@ -101,7 +101,7 @@ def _iterate_attempt_spans(timeline: Timeline, prefill: str, end_s: float) -> It
         input_s, on_pipeline = min(start_s + attempt.queue_s, token_s), f"on pipeline {attempt.pipeline}"
         if index or attempt.reason == "takeover":
             cause = _get_attempt_cause(attempt)
-            description = f"continued {on_pipeline}, because {_describe_cause(cause, attempts[index - 1].pipeline)}"
+            description = f"continued {on_pipeline}, because {_describe_cause(cause)}"
             yield _create_span("failover", start_s, start_s, description, attempt, cause)
         if attempt.queue_s:
             yield _create_span("queue", start_s, input_s, f"waiting behind other prompts {on_pipeline}", attempt)
@@ -115,7 +115,7 @@ def _iterate_attempt_spans(timeline: Timeline, prefill: str, end_s: float) -> It
 
 
 def _describe_gap(gap: Gap, timeline: Timeline) -> Span:
-    """A failover within the gap explains it, unless the same node is known to have paused."""
+    """A failover within the gap explains it, unless only the gap's own cause names a node."""
     earlier = [attempt for attempt in timeline.attempts if attempt.start_s <= gap.start_s]
     within = [attempt for attempt in timeline.attempts if gap.start_s < attempt.start_s <= gap.end_s]
     attempt, cause = earlier[-1] if earlier else None, gap.cause
@@ -123,7 +123,7 @@ def _describe_gap(gap: Gap, timeline: Timeline) -> Span:
         cause = _get_attempt_cause(within[0])
     description = f"no token after token {gap.token_index}" if gap.token_index else "no progress"
     if cause is not None:
-        description += f", because {_describe_cause(cause, attempt.pipeline if attempt else None)}"
+        description += f", because {_describe_cause(cause)}"
     return _create_span("gap", gap.start_s, gap.end_s, description, attempt, cause)
 
 
@@ -147,7 +147,7 @@ def _summarize_spans(timeline: Timeline, spans: list[Span], gaps: list[Span], to
         token_s, attempt = max(0.0, end_s - first_token_s - gap_s) / (token_count - 1), timeline.attempts[-1]
         sentence = f"{'Other' if gaps else 'Later'} tokens took {format_duration(token_s)} each"
         if timeline.slow_stage is not None:
-            sentence += f", because {_describe_cause(timeline.slow_stage, attempt.pipeline)}"
+            sentence += f", because {_describe_cause(timeline.slow_stage)}"
         elif token_s > MIN_SHARED_SLOWDOWN * attempt.idle_token_s:
             sentence += f", against {format_duration(attempt.idle_token_s)} on an idle pipeline"
         sentences.append(f"{sentence}.")
@@ -158,11 +158,11 @@ def _get_attempt_cause(attempt: TimedAttempt) -> Cause:
     return attempt.cause or Cause(attempt.reason)
 
 
-def _describe_cause(cause: Cause, pipeline: int | None) -> str:
+def _describe_cause(cause: Cause) -> str:
     phrase = _CAUSE_PHRASES.get(cause.code, _DEFAULT_PHRASE)
     if cause.node_id is None:
         return phrase
-    name = "the entry node" if cause.stage is None else f"pipeline/{pipeline}/stage/{cause.stage}"
+    name = "the entry node" if cause.stage is None else f"pipeline/{cause.pipeline}/stage/{cause.stage}"
     return f"{name}{f' at {cause.address}' if cause.address else ''} (node {cause.node_id}) {phrase}"
 
 

@@ -6,7 +6,8 @@ devices would be no measure, because small micro-batches and drafts fill them at
 
 import math
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from statistics import fmean
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -55,57 +56,58 @@ class DemandSampler:
         return Demand(rate, self._meter.sample_refusals())
 
 
-class _Capacity(NamedTuple):
-    """Of the mean pipeline."""
-
-    tokens_per_s: float
+class _Sample(NamedTuple):
+    time: float
+    tokens_per_s: float  # The capacity of the mean pipeline.
     positions_per_s: float
-
-    def iterate_pipeline_counts(self, work: Work) -> Iterator[float]:
-        yield work.token_count / self.tokens_per_s
-        yield work.position_count / self.positions_per_s
+    stream_count: float  # In full pipelines, as is the next one.
+    memory_count: float
 
 
 class LoadEstimator:
-    def __init__(self, config: EntryConfig) -> None:
-        self._config = config
-        self._capacity: _Capacity | None = None  # It outlasts an outage, in which an autoscaler must not scale in.
+    """Capacity is averaged over the window of the demand, or every brief stall would look like an overload."""
 
-    def estimate_load(self, demands: Sequence[Demand], views: Sequence[PipelineView]) -> LoadView:
+    def __init__(self, config: EntryConfig) -> None:
+        self.view = LoadView()
+        self._config = config
+        self._samples: deque[_Sample] = deque()
+
+    def update_view(self, demands: Sequence[Demand], views: Sequence[PipelineView], now: float) -> None:
         """`demands` has one element for each entry node, and `views` one for each ready pipeline."""
         served = sum_work(item.served for item in demands)
         refused = estimate_refused_rate([item.refusals for item in demands])
-        if views:
-            offered = sum_work([served, refused])
-            self._capacity = self._measure_capacity(views, offered.context_count / (offered.position_count or 1))
-        if self._capacity is None:
-            return LoadView()
+        if not views:  # An autoscaler must not scale in during an outage.
+            self.view = LoadView(pipelines_needed=self.view.pipelines_needed)
+            return
+        self._record_sample(views, sum_work([served, refused]), now)
+        mean = _Sample(*map(fmean, zip(*self._samples, strict=True)))
         # Each count is in fully loaded pipelines.
-        token_count, prompt_count = self._capacity.iterate_pipeline_counts(served)
-        refused_count = sum(self._capacity.iterate_pipeline_counts(refused))
-        # Streams that shared cores or links slow down reach their limit with fewer tokens than the costs predict.
-        stream_count = sum(min(1.0, view.sequence_count / view.get_stream_limit(self._config)) for view in views)
-        memory_count = sum(map(_measure_memory_share, views))
+        token_count, prompt_count = served.token_count / mean.tokens_per_s, served.position_count / mean.positions_per_s
+        refused_count = refused.token_count / mean.tokens_per_s + refused.position_count / mean.positions_per_s
         work_count = token_count + prompt_count
-        used_count = max(work_count, stream_count, memory_count)
+        # Streams that shared cores or links slow down reach their limit with less work than the costs predict.
+        used_count = max(work_count, mean.stream_count, mean.memory_count)
         # If memory or streams limit the cluster, refused requests need as much more of them.
         offered_count = used_count + refused_count * (used_count / work_count if work_count else 1.0)
-        load = LoadView(pipelines_needed=max(1, math.ceil(offered_count / TARGET_UTILIZATION)))
-        if not views:
-            return load
-        load.utilization = offered_count / len(views)
+        load = self.view = LoadView(offered_count / len(views), max(1, math.ceil(offered_count / TARGET_UTILIZATION)))
         if used_count:
-            is_memory_bound = memory_count == used_count
+            is_memory_bound = mean.memory_count == used_count
             load.bottleneck = "kv_memory" if is_memory_bound else "prompts" if prompt_count > token_count else "tokens"
         _add_delays(load, views)
-        return load
 
-    def _measure_capacity(self, views: Sequence[PipelineView], context_count: float) -> _Capacity:
-        limits = ((view, view.get_stream_limit(self._config)) for view in views)
-        return _Capacity(
-            sum(limit / view.predict_token_time(limit) for view, limit in limits) / len(views),
-            sum(1 / view.status.cost.predict_position_time(0, context_count) for view in views) / len(views),
+    def _record_sample(self, views: Sequence[PipelineView], offered: Work, now: float) -> None:
+        context_count = offered.context_count / (offered.position_count or 1)
+        limits = [(view, view.get_stream_limit(self._config)) for view in views]
+        sample = _Sample(
+            now,
+            fmean(limit / view.predict_token_time(limit) for view, limit in limits),
+            fmean(1 / view.status.cost.predict_position_time(0, context_count) for view in views),
+            sum(min(1.0, view.sequence_count / limit) for view, limit in limits),
+            sum(map(_measure_memory_share, views)),
         )
+        self._samples.append(sample)
+        while self._samples[0].time <= now - WINDOW_S:
+            self._samples.popleft()
 
 
 def _add_delays(load: LoadView, views: Sequence[PipelineView]) -> None:

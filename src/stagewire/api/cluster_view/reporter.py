@@ -118,7 +118,7 @@ class ClusterReporter(Collector):
             member.slowness = self._slow_nodes.reasons.get(member.node_id) if member.is_live else None
         models = [describe_model(model.backend, members, pipelines) for model in context.models]
         activities = self._collect_activities()
-        activity, load = self._sum_activities(activities)
+        activity, load = self._sum_activities(activities), self._load_estimator.view
         ready_count, declared = sum(pipeline.ready for pipeline in pipelines), context.size_setting.size
         expected_pipeline_count = max(self._expected_counts[STAGE_ROLE].count, len(pipelines))
         if declared.pipeline_count is not None:
@@ -199,10 +199,12 @@ class ClusterReporter(Collector):
         self._record_pipeline_count(self._context.dispatcher.count_ready_pipelines())
         self._count_entry_nodes()
         self.sampler.update_activity()
-        self.history.append(self._sum_activities(self._collect_activities())[0])
+        activities, views = self._collect_activities(), self._list_ready_views()
+        self._load_estimator.update_view([item.demand for item in activities], views, clock.now())
+        self.history.append(self._sum_activities(activities))
         stall_shares = {node_id: report.activity.stall_share for node_id, report in reports.items()}
         stall_shares[self._environment.node_id] = self.sampler.activity.stall_share
-        self._slow_nodes.review_nodes(views := self._list_ready_views(), stall_shares)
+        self._slow_nodes.review_nodes(views, stall_shares)
         self._draft_sampler.record_views(views, clock.now())
         health_reason = self._context.check_health()
         peaks = {role: expected.get_peak(clock.now()) for role, expected in self._expected_counts.items()}
@@ -293,13 +295,12 @@ class ClusterReporter(Collector):
         self._request_history.record_activities(activities)
         return list(activities.values())
 
-    def _sum_activities(self, activities: Sequence[NodeActivity]) -> tuple[ClusterActivity, LoadView]:
-        load = self._load_estimator.estimate_load([item.demand for item in activities], self._list_ready_views())
+    def _sum_activities(self, activities: Sequence[NodeActivity]) -> ClusterActivity:
         total = sum_activities(
             activities, self._request_history.failover_count, self._environment.clock.get_unix_time()
         )
-        total.utilization = load.utilization
-        return total, load
+        total.utilization = self._load_estimator.view.utilization
+        return total
 
     def _list_events(self) -> list[Event]:
         events = [*self._member_events.events, *(event.describe_event() for event in self._request_history.events)]

@@ -28,7 +28,7 @@ MIN_STALL_SHARE = 0.25  # Of an entry node's time.
 _REMEDIES: dict[str, tuple[Severity, str]] = {
     "entry": (
         "warning",
-        "Its clients' streams stutter. Free its CPU, add entry nodes, or run `stagewire drain` for it.",
+        "The streams of such a node stutter. Give it more CPU time, add entry nodes, or drain it.",
     ),
     "holder": (
         "warning",

@@ -63,7 +63,7 @@ function convertToMs({ median, p99 }) {
 }
 
 const charts = [
-  new Chart("utilization-chart", ["last 30 s"], ({ utilization }) => [utilization === null ? null : 100 * utilization], 100),
+  new Chart("utilization-chart", ["current"], ({ utilization }) => [utilization === null ? null : 100 * utilization], 100),
   new Chart("throughput-chart", ["current"], (activity) => [activity.tokens_per_s]),
   new Chart("inter-token-chart", ["median", "p99"], (activity) => convertToMs(activity.inter_token_s)),
   new Chart("first-token-chart", ["median", "p99"], (activity) => convertToMs(activity.first_token_s)),

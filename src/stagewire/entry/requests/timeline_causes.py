@@ -18,6 +18,7 @@ class Ring(NamedTuple):
     """The wiring on which an attempt ran. `view` may have a later one."""
 
     view: PipelineView
+    pipeline: int
     epoch: int
     location: Location
 
@@ -76,4 +77,5 @@ def _find_longest_pause(ring: Ring) -> tuple[float, NodeId] | None:
 
 def _name_stage(membership: Membership, ring: Ring, code: str, node_id: NodeId) -> Cause:
     record = membership.get_member(node_id)
-    return Cause(code, node_id, record.qualified_address if record else None, ring.location.index(node_id))
+    address = record.qualified_address if record else None
+    return Cause(code, node_id, address, ring.location.index(node_id), ring.pipeline)

@@ -73,7 +73,7 @@ class TimelineRecorder:
             self._start_search(search_cause, FAILOVER_EVIDENCE_TIMEOUT_S)
         if self._attempt is None:
             self._late_s = view.index.late_s
-        self._attempt, self._ring = attempt, Ring(view, view.status.epoch, view.location)
+        self._attempt, self._ring = attempt, Ring(view, view.status.pipeline, view.status.epoch, view.location)
         self._timeline.add_attempt(timed)
         self.max_wait_s, self._encoded = -1.0, b""
 
