@@ -9,8 +9,8 @@ SIZE = 2**16
 
 @pytest.fixture(autouse=True)
 def pool(monkeypatch):
-    monkeypatch.setattr(buffers, "_pool", [])
-    return buffers._pool
+    monkeypatch.setattr(buffers, "_pools", [[] for _ in buffers._pools])
+    return buffers._pools[SIZE.bit_length() - 1]
 
 
 def create_payload():
@@ -40,6 +40,17 @@ def test_pool_is_bounded(pool):
     views = [allocate_buffer(SIZE) for _ in range(50)] + [allocate_buffer(buffers.MAX_POOLED_BYTES + 1)]
     assert len({id(view.obj) for view in views}) == len(views)
     assert [len(storage) // SIZE for storage in pool] == [1] * buffers.MAX_POOLED_COUNT
+
+
+@pytest.mark.parametrize("exponent", range(14, 21))
+def test_each_size_class_is_aligned_bounded_and_reused_beside_the_others(exponent):
+    sizes = [2**exponent + extra_size for extra_size in (0, 1, 4096, 4097)] * 8
+    views = [allocate_buffer(size) for size in sizes if size <= buffers.MAX_POOLED_BYTES]
+    assert all(np.frombuffer(view, "u1").ctypes.data % buffers.CACHE_LINE_BYTES == 0 for view in views)
+    assert all(join_buffers(view, bytes(512)).obj is view.obj for view in views)
+    assert max(sum(map(len, pool)) for pool in buffers._pools) < 1.05 * buffers.MAX_CLASS_BYTES
+    first_id = id(views.pop(0).obj)
+    assert id(allocate_buffer(2**exponent).obj) == first_id
 
 
 @pytest.mark.parametrize("selection", [slice(None), slice(1, None), slice(-1), slice(0)])

@@ -1,15 +1,18 @@
 """Reusable buffers for frames. A new `bytearray` would be zeroed first, and is less likely to be in the CPU's cache."""
 
+import ctypes
 from sys import getrefcount, version_info
 
 from stagewire.transport.interface import Buffer
 
 MIN_POOLED_BYTES = 2**14
-MAX_POOLED_BYTES = 2**20 + 2**14
-MAX_POOLED_COUNT = 8
+MAX_POOLED_BYTES = 2**20 + 2**12
+MAX_POOLED_COUNT = 16  # Of one size class.
+MAX_CLASS_BYTES = 6 * 2**20
+CACHE_LINE_BYTES = 64  # Vector instructions take up to 1.7 times as long on operands that straddle cache lines.
 
+_HEADER_BYTES = MAX_POOLED_BYTES - 2**20  # By this much a frame may exceed the power of two of its size class.
 _MIN_TAILROOM_BYTES = 512
-_CAPACITY_MASK = 2**12 - 1  # Rounds capacities up, so that frames with different headers share a storage.
 
 
 class _Storage(bytearray):
@@ -17,7 +20,7 @@ class _Storage(bytearray):
     payload_size: int  # No view that `split_buffer` returned covers the bytes from this offset on.
 
 
-_pool: list[_Storage] = []
+_pools: list[list[_Storage]] = [[] for _ in range(MAX_POOLED_BYTES.bit_length())]  # By the exponent of the size class.
 # The pool, the loop variable and, before Python 3.14, the argument of `getrefcount`. Any view adds a reference.
 _UNUSED_REFERENCE_COUNT = 3 if version_info < (3, 14) else 2
 
@@ -26,15 +29,25 @@ def allocate_buffer(size: int) -> memoryview:
     """Return `size` writable bytes with arbitrary content. They are reused once no view of them remains."""
     if not MIN_POOLED_BYTES <= size <= MAX_POOLED_BYTES:
         return memoryview(bytearray(size))
-    capacity = (size + _MIN_TAILROOM_BYTES) | _CAPACITY_MASK
-    for storage in _pool:
-        if getrefcount(storage) == _UNUSED_REFERENCE_COUNT and len(storage) == capacity:
+    exponent = (size - _HEADER_BYTES - 1).bit_length()
+    for storage in _pools[exponent]:
+        if getrefcount(storage) == _UNUSED_REFERENCE_COUNT:
             break
     else:
-        storage = _Storage(capacity)
-        _pool[:] = storage, *_pool[: MAX_POOLED_COUNT - 1]
+        storage = _create_storage(exponent, size)
     storage.payload_size = size
     return memoryview(storage)[:size]
+
+
+def _create_storage(exponent: int, size: int) -> _Storage:
+    pool, class_bytes = _pools[exponent], (1 << exponent) + _HEADER_BYTES
+    is_pooled = len(pool) < min(MAX_POOLED_COUNT, MAX_CLASS_BYTES >> exponent)
+    storage = _Storage((class_bytes if is_pooled else size) + _MIN_TAILROOM_BYTES + CACHE_LINE_BYTES)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(storage))
+    del storage[: -address % CACHE_LINE_BYTES]  # This advances the start, and moves no byte.
+    if is_pooled:
+        pool.append(storage)
+    return storage
 
 
 def split_buffer(buffer: memoryview, payload_size: int) -> tuple[memoryview, bytes]:

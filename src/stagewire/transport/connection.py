@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import cast
 
+from stagewire.transport.buffers import MAX_POOLED_BYTES
 from stagewire.transport.frames import FRAME_KEY_BYTES, FrameDecoder, FrameEncoder
 from stagewire.transport.interface import (
     Address,
@@ -25,7 +26,7 @@ from stagewire.transport.tls import TlsSession
 HANDSHAKE_TIMEOUT_S = 6.0  # Three round trips of 400 ms, and time for several retransmissions.
 LINGER_TIMEOUT_S = 10.0
 
-_RECEIVE_BUFFER_BYTES = 260 * 2**10  # A frame that fits is decrypted without a copy. Allows for a 256 KiB payload.
+_RECEIVE_BUFFER_BYTES = MAX_POOLED_BYTES  # A frame that one read returns whole is decrypted without a copy.
 _LARGE_READ_BYTES = 128 * 2**10
 _CLOSE_REASONS = {
     RejectionReason.WRONG_RECIPIENT: CloseReason.WRONG_RECIPIENT,
