@@ -20,7 +20,7 @@ from load_cases import run_floor_ring, scale_delays
 from msgspec.structs import replace
 from trial import parse_source
 
-from stagewire.config import ModelConfig
+from stagewire.config import EntryConfig, ModelConfig
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.testing.workloads import DECODE_PROMPT_TOKENS, TEMPLATE_TOKENS, generate_words
 
@@ -128,7 +128,8 @@ def main():
     options = parser.parse_args()
     if len(delay_factors := {CASES[name].delay_factor for name in options.cases}) > 1:
         parser.error("the cases of one run share their clusters, so they must have the same delays")
-    config = replace(scale_delays(*delay_factors), model=ModelConfig(stage_count=options.stages))
+    entry = EntryConfig(max_streams_per_pipeline=1000, first_token_target_s=60)  # A refusal would end the run.
+    config = replace(scale_delays(*delay_factors), model=ModelConfig(stage_count=options.stages), entry=entry)
     with contextlib.ExitStack() as stack:
         clusters = {
             source: stack.enter_context(
