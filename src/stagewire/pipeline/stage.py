@@ -157,13 +157,13 @@ class StageActor(Actor):
         return {
             **self._table.get_statistics(),
             "positions_processed_total": self.worker.processed_count,
-            "decode_seconds_total": self.worker.decode_time_s,
-            "prefill_seconds_total": self.worker.prefill_time_s,
+            "decode_seconds_total": self.worker.statistics.decode_time_s,
+            "prefill_seconds_total": self.worker.statistics.prefill_time_s,
             "link_backlog_seconds_total": self._ring_links.backlog_time_s,
             "activations_rejected_total": self.worker.rejected_count,
             "num_requests_running": len(self.worker.sequences),
             "has_lease": float(self.fence.check_lease() is not None),
-            **self.worker.speed_meter.get_statistics(),
+            **self.worker.statistics.speed_meter.get_statistics(),
         }
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:

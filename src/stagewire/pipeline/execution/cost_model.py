@@ -9,6 +9,7 @@ MIN_SAMPLE_WEIGHT = 1 / 32
 MAX_SAMPLE_WEIGHT = 1 / 2
 AVERAGING_TIME_S = 2.0  # A long pass weighs more, so a slow model adapts in as few seconds as a fast one.
 MAX_SAMPLE_RATIO = 4.0  # To the prediction, so that one suspension of the process does not make a stage slow.
+MAX_OVERHEAD_S = NOTICEABLE_DELAY_S / 2  # Of one sample.
 MAX_FIXED_RATIO = 2.0
 EXPIRY_HALF_LIFE_S = 5.0
 
@@ -51,16 +52,18 @@ def predict_pass(cost: PassCost, forward_pass: ForwardPass) -> float:
 
 def average_overhead(mean_s: float, sample_s: float) -> float:
     """Return the new mean time from the end of a pass until its output has been sent, most of it a wait for a core."""
-    return mean_s + (min(sample_s, NOTICEABLE_DELAY_S / 2) - mean_s) * MIN_SAMPLE_WEIGHT
+    return mean_s + ((sample_s if sample_s < MAX_OVERHEAD_S else MAX_OVERHEAD_S) - mean_s) * MIN_SAMPLE_WEIGHT
 
 
-def record_pass(cost: PassCost, forward_pass: ForwardPass, duration_s: float) -> None:
-    """Divide the relative error among the terms by their shares of the prediction.
+def record_pass(cost: PassCost, forward_pass: ForwardPass, duration_s: float, pass_count: int = 1) -> float:
+    """Divide the relative error among the terms by their shares of the prediction, and return that prediction.
 
     This is the multiplicative update of non-negative least squares. It keeps each term positive, and has no scale.
+    The pass stands for `pass_count` similar ones.
     """
     predicted_s = predict_pass(cost, forward_pass)
-    weight = min(max(min(duration_s, predicted_s) / AVERAGING_TIME_S, MIN_SAMPLE_WEIGHT), MAX_SAMPLE_WEIGHT)
+    weight = pass_count * max(min(duration_s, predicted_s) / AVERAGING_TIME_S, MIN_SAMPLE_WEIGHT)
+    weight = min(weight, MAX_SAMPLE_WEIGHT)
     step = weight * (min(max(duration_s, MIN_TERM_S) / predicted_s, MAX_SAMPLE_RATIO) - 1) / predicted_s
     batch_count, row_count = len(forward_pass.items), forward_pass.token_count + forward_pass.position_count
     cost.expert_s *= 1 + step * batch_count * cost.predict_expert_time(row_count / batch_count)
@@ -68,3 +71,4 @@ def record_pass(cost: PassCost, forward_pass: ForwardPass, duration_s: float) ->
     cost.token_s *= 1 + step * forward_pass.token_count * cost.token_s
     cost.position_s *= 1 + step * forward_pass.position_count * cost.position_s
     cost.context_s *= 1 + step * forward_pass.context_count * cost.context_s
+    return predicted_s

@@ -49,7 +49,7 @@ class StageHealth:
         worker = self._worker
         if worker.running is None or worker.loaded is None:
             return worker.loaded is None
-        allowed_s = OVERDUE_FACTOR * (predict_pass(worker.cost, worker.running) + worker.overhead_s)
+        allowed_s = OVERDUE_FACTOR * (predict_pass(worker.cost, worker.running) + worker.statistics.overhead_s)
         return self._clock.now() - worker.running.started_at > allowed_s + NOTICEABLE_DELAY_S / 2
 
     async def load_model(self, stage_index: int) -> None:

@@ -30,7 +30,7 @@ class StageReporter:
         links.report_outbound(wiring, report)
         cost, link_s = self._get_pass_cost(), links.get_activation_time()
         report.cost.add_stage(cost, link_s, table.manager.capacity)
-        report.stage_speeds.append(worker.speed_meter.measure_speed(cost.fixed_s + cost.token_s, link_s))
+        report.stage_speeds.append(worker.statistics.speed_meter.measure_speed(cost.fixed_s + cost.token_s, link_s))
         report.kv_usage = report.kv_usage.add_stage(table.usage)
         report.is_stalled |= self._health.is_stalled
         report.verifies_drafts &= worker.loaded is not None and worker.loaded.verifies_drafts
@@ -45,5 +45,5 @@ class StageReporter:
         cost, sequences = self.worker.cost, self.worker.sequences.values()
         context_count = sum(len(sequence.chain.token_ids) for sequence in sequences) / max(1, len(sequences))
         # The queued pass hides as much of the overhead as it lasts. Larger micro-batches pay the rest less often.
-        fixed_s = max(cost.fixed_s, self.worker.overhead_s - cost.token_s)
+        fixed_s = max(cost.fixed_s, self.worker.statistics.overhead_s - cost.token_s)
         return replace(cost, fixed_s=fixed_s, token_s=cost.token_s + context_count * cost.context_s)

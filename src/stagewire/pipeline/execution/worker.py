@@ -7,17 +7,17 @@ from collections.abc import Callable
 from stagewire.actor import ActorAddress
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.cost import PassCost
-from stagewire.pipeline.execution.cost_model import average_overhead, predict_pass, record_pass
+from stagewire.pipeline.execution.cost_model import average_overhead
 from stagewire.pipeline.execution.device import create_device
 from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, WorkItem
 from stagewire.pipeline.execution.late_tokens import watch_late_samples
+from stagewire.pipeline.execution.pass_statistics import PassStatistics
 from stagewire.pipeline.execution.rewinds import accept_drafts, is_duplicate
 from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.pipeline.execution.work_queue import WorkQueue
 from stagewire.pipeline.links.ring_links import RingLinks
 from stagewire.pipeline.messages import EndReason, PositionRange
-from stagewire.pipeline.speed import SpeedMeter
 from stagewire.pipeline.stage_messages import (
     Batch,
     BatchFinished,
@@ -41,8 +41,7 @@ class Worker:
         self.sequences = table.sequences
         self.loaded: LoadedModel | None = None  # Set before the stage claims a name.
         self.cost = PassCost()
-        self.speed_meter = SpeedMeter(context.environment.clock)
-        self.overhead_s = 0.0  # Of a micro-batch of tokens, outside the device.
+        self.statistics = PassStatistics(context.environment.clock)
         self.reads_rows = False
         # The attempts of failed passes. They are reported once it is known whether the stage is at fault.
         self.suspects: dict[str, tuple[EndReason, PositionRange]] = {}
@@ -51,7 +50,6 @@ class Worker:
         self.longest_abandoned_pass_s = 0.0  # Of those that returned after all.
         self.processed_count = 0
         self.rejected_count = 0
-        self.decode_time_s = self.prefill_time_s = 0.0  # Of the device. A pass with any input position is a prefill.
         self._actor = context.actor
         self._fence = context.fence
         self._clock = context.environment.clock
@@ -243,13 +241,13 @@ class Worker:
             self.longest_abandoned_pass_s = max(self.longest_abandoned_pass_s, duration_s)
 
     def _collect_outputs(self, forward_pass: ForwardPass) -> None:
-        self.running, duration_s = None, forward_pass.ended_at - forward_pass.started_at
+        self.running = None
         if self.is_probing:
             self.is_probing = False
             if self._probe is not None and self._probe[0] is forward_pass:
                 future, self._probe = self._probe[1], None
                 if not future.done():
-                    future.set_result(duration_s)
+                    future.set_result(forward_pass.ended_at - forward_pass.started_at)
         else:
             has_error = False
             for work in forward_pass.items:
@@ -257,15 +255,7 @@ class Worker:
                     has_error = True
                     self._drop_failed_work(work)
             if not has_error:
-                counts = forward_pass.token_count, forward_pass.position_count
-                late_s = self._clock.now() - forward_pass.ended_at
-                self.speed_meter.record_pass(*counts, predict_pass(self.cost, forward_pass), duration_s + late_s)
-                if forward_pass.position_count:
-                    self.prefill_time_s += duration_s
-                else:
-                    self.decode_time_s += duration_s
-                    self.overhead_s = average_overhead(self.overhead_s, late_s)
-                record_pass(self.cost, forward_pass, duration_s)
+                self.statistics.record_pass(self.cost, forward_pass, self._clock.now())
             self._outputs.extend(forward_pass.items)
         if self._closed_sequences:
             self._free_caches()
