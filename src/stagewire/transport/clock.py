@@ -7,6 +7,7 @@ import os
 import sys
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache, partial
 from typing import Any
 
@@ -21,6 +22,7 @@ _CLOCK_ID: int = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 _read_clock = partial(time.clock_gettime, _CLOCK_ID)
 
 _TFD_TIMER_ABSTIME = 1
+_ROUNDING_MARGIN_NS = 1000  # The clock's float then never reads less than the deadline after the expiration.
 _TimerSpecification = ctypes.c_long * 4  # struct itimerspec: interval, then expiration, in seconds and nanoseconds.
 
 
@@ -79,11 +81,9 @@ def _load_libc() -> ctypes.PyDLL:
     return ctypes.PyDLL(None, use_errno=True)  # PyDLL keeps the GIL, since the timerfd calls never block.
 
 
-def _check_result(result: int) -> int:
-    if result < 0:
-        error_number = ctypes.get_errno()
-        raise OSError(error_number, os.strerror(error_number))
-    return result
+def _create_error() -> OSError:
+    error_number = ctypes.get_errno()
+    return OSError(error_number, os.strerror(error_number))
 
 
 class DescriptorTimer:
@@ -95,43 +95,45 @@ class DescriptorTimer:
         self._loop = asyncio.get_running_loop()
         self._set_time = libc.timerfd_settime
         self._specification = _TimerSpecification()
-        self._descriptor = _check_result(libc.timerfd_create(_CLOCK_ID, os.O_NONBLOCK | os.O_CLOEXEC))
+        self._descriptor = libc.timerfd_create(_CLOCK_ID, os.O_NONBLOCK | os.O_CLOEXEC)
+        if self._descriptor < 0:
+            raise _create_error()
         self._is_closed = False
-        self._is_armed = False
+        self._deadline = math.inf  # While the descriptor is set and the callback has not run.
         self._overdue_call: Timer | None = None
         self._loop.add_reader(self._descriptor, self._handle_expiration)
 
     def start(self, deadline: float) -> None:
         if self._is_closed:
             return
-        self._cancel_overdue_call()
-        self._is_armed = deadline > _read_clock()
-        if self._is_armed:
-            self._specification[2], self._specification[3] = divmod(math.ceil(deadline * 1e9) + 1, 10**9)
-            _check_result(self._set_time(self._descriptor, _TFD_TIMER_ABSTIME, self._specification, None))
+        if self._overdue_call is not None:
+            self._overdue_call.cancel()
+        if deadline > _read_clock():
+            self._deadline, specification = deadline, self._specification
+            specification[2], specification[3] = divmod(int(deadline * 1e9) + _ROUNDING_MARGIN_NS, 10**9)
+            if self._set_time(self._descriptor, _TFD_TIMER_ABSTIME, specification, None):
+                raise _create_error()
         else:  # A timerfd would cost two system calls and an interrupt even for a past deadline.
-            self._overdue_call = self._loop.call_soon(self._run_callback)
+            self._deadline, self._overdue_call = math.inf, self._loop.call_soon(self._run_overdue_call)
 
     def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            self._cancel_overdue_call()
+            if self._overdue_call is not None:
+                self._overdue_call.cancel()
             self._loop.remove_reader(self._descriptor)
             os.close(self._descriptor)
 
-    def _cancel_overdue_call(self) -> None:
-        if self._overdue_call is not None:
-            self._overdue_call.cancel()
-
     def _handle_expiration(self) -> None:
-        try:
-            os.read(self._descriptor, 8)
-        except BlockingIOError:
-            return  # `start` replaced the deadline after the event loop polled the descriptor.
-        if self._is_armed:
-            self._run_callback()
+        """Setting the descriptor also clears its expiration, so it is read only if the callback sets no deadline."""
+        if self._deadline <= _read_clock():
+            self._deadline = math.inf
+            self._callback()
+        if self._deadline == math.inf and not self._is_closed:
+            with suppress(BlockingIOError):
+                os.read(self._descriptor, 8)
 
-    def _run_callback(self) -> None:
+    def _run_overdue_call(self) -> None:
         self._overdue_call = None
         self._callback()
 
