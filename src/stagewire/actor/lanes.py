@@ -8,7 +8,16 @@ import msgspec
 from stagewire.actor.mailbox import Mailbox
 from stagewire.actor.messages import MAILBOX_CAPACITY_BYTES, encode_body
 from stagewire.membership.routing.router import Router
-from stagewire.transport.interface import Address, Buffer, CloseReason, Connection, Environment, NodeId, Timer
+from stagewire.transport.interface import (
+    Address,
+    Buffer,
+    CloseReason,
+    Connection,
+    Environment,
+    FrameInput,
+    NodeId,
+    Timer,
+)
 
 ACTOR_SERVICE = "actor"
 REDIAL_INTERVAL_S = 0.05  # Also bounds the delay of a loss report for a message to a crashed node.
@@ -152,6 +161,10 @@ class InboundLane:
     @property
     def is_open(self) -> bool:
         return self._connection is not None
+
+    @property
+    def input(self) -> FrameInput | None:
+        return self._connection
 
     def send_loss_notice(self, actor_id: str | None, reason: str) -> None:
         if self._connection is not None:

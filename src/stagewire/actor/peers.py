@@ -8,7 +8,7 @@ from stagewire.actor.lanes import ACTOR_SERVICE, FrameHandler, InboundLane, Lane
 from stagewire.actor.messages import LANE_COUNT
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberRecord
-from stagewire.transport.interface import Address, CloseReason, Connection, NodeId
+from stagewire.transport.interface import Address, CloseReason, Connection, FrameInput, NodeId
 
 COLLECTION_INTERVAL_S = 10.0
 PEER_RETENTION_S = 600.0  # Far above the handshake timeout, so no superseded connection outlives its dial number.
@@ -56,6 +56,10 @@ class PeerTable:
             if not 0 <= lane < LANE_COUNT:
                 raise ValueError(f"lane must be between 0 and {LANE_COUNT - 1}, got {lane}") from None
             return self._get_peer(node_id).outbound.setdefault(lane, OutboundLane(self, node_id, lane))
+
+    def get_lane_input(self, node_id: NodeId, lane: int) -> FrameInput | None:
+        inbound = peer.inbound.get(lane) if (peer := self._peers.get(node_id)) else None
+        return inbound.input if inbound else None
 
     def get_peer_address(self, node_id: NodeId) -> Address | None:
         if (record := self._membership.get_member(node_id)) is not None:

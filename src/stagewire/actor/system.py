@@ -12,7 +12,7 @@ from stagewire.actor.peers import PeerTable
 from stagewire.actor.receiver import FrameReceiver
 from stagewire.membership import Membership
 from stagewire.transport.event_log import RateLimitedLog
-from stagewire.transport.interface import Buffer, NodeId
+from stagewire.transport.interface import Buffer, FrameInput, NodeId
 
 
 class ActorSystem:
@@ -76,6 +76,10 @@ class ActorSystem:
         if node_id == self._node_id:
             return self._local_lane.get_buffered_bytes()
         return self._peers.get_outbound_lane(node_id, lane).get_buffered_bytes()
+
+    def get_lane_input(self, node_id: NodeId, lane: int) -> FrameInput | None:
+        """Return the present connection of a lane from `node_id`. Never pull it from a handler, which it re-enters."""
+        return self._peers.get_lane_input(node_id, lane)
 
     def report_loss(self, node_id: NodeId, actor_id: str | None, reason: str) -> None:
         """Notify the callers and monitors of `actor_id`, or of every actor of the node if it is None."""

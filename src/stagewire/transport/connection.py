@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 import ssl
 from abc import ABC, abstractmethod
 from collections.abc import Callable
@@ -20,7 +21,7 @@ from stagewire.transport.interface import (
 )
 from stagewire.transport.key_proofs import KeyProofs
 from stagewire.transport.protocol import ProtocolError, RejectionReason
-from stagewire.transport.sockets import configure_stream_socket
+from stagewire.transport.sockets import configure_stream_socket, duplicate_with_timestamps, receive_with_wait
 from stagewire.transport.tls import TlsSession
 
 HANDSHAKE_TIMEOUT_S = 6.0  # Three round trips of 400 ms, and time for several retransmissions.
@@ -32,6 +33,11 @@ _CLOSE_REASONS = {
     RejectionReason.WRONG_RECIPIENT: CloseReason.WRONG_RECIPIENT,
     RejectionReason.UNKNOWN_SERVICE: CloseReason.REFUSED,
 }
+
+
+def _classify_error(error: Exception | None) -> CloseReason:
+    is_unreachable = isinstance(error, OSError) and not isinstance(error, ConnectionError)
+    return CloseReason.TIMEOUT if is_unreachable else CloseReason.RESET
 
 
 @dataclass(slots=True)
@@ -55,6 +61,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self.peer_id: NodeId | None = None
         self.peer_address: Address = ""
         self.source_host = ""
+        self.frame_wait_s = 0.0
         self._endpoint = endpoint
         self._loop = asyncio.get_running_loop()
         self._handler: ConnectionHandler | None = None
@@ -66,6 +73,8 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self._decoder: FrameDecoder | None = None  # From the peer's hello until the connection closes.
         self._queued_frames: list[Buffer] = []  # Frames that wait for the local hello.
         self._queued_bytes = 0
+        self._pull_socket: socket.socket | None = None  # The event loop cannot read on demand.
+        self._is_pulled = False
         self._is_hello_sent = False
         self._is_closed = False
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._fail, CloseReason.TIMEOUT)
@@ -84,6 +93,35 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
     def get_buffered_bytes(self) -> int:
         return self._queued_bytes + (0 if self._transport is None else self._transport.get_write_buffer_size())
 
+    def set_pulled(self, is_pulled: bool) -> None:
+        transport = self._transport
+        if transport is None or transport.is_closing():
+            return
+        is_pulled &= self._decoder is not None
+        if is_pulled and self._pull_socket is None:
+            self._pull_socket = duplicate_with_timestamps(transport.get_extra_info("socket").fileno())
+        self._is_pulled = is_pulled and self._pull_socket is not None
+        if self._is_pulled:
+            transport.pause_reading()
+        else:
+            transport.resume_reading()
+
+    def pull_frames(self) -> None:
+        if not self._is_pulled or self._pull_socket is None:
+            return
+        try:
+            byte_count, self.frame_wait_s = receive_with_wait(self._pull_socket, self.get_buffer(-1))
+        except BlockingIOError:
+            return
+        except OSError as error:
+            self._fail(_classify_error(error))
+            return
+        if byte_count:
+            self.buffer_updated(byte_count)
+        else:
+            self.eof_received()
+        self.frame_wait_s = 0.0
+
     def close(self) -> None:
         if self._is_closed:
             return
@@ -101,6 +139,9 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self._timer.cancel()
         self._endpoint.connections.pop(self, None)
         self._endpoint.unauthenticated_connections.pop(self, None)
+        if self._pull_socket is not None:
+            self._pull_socket.close()
+            self._pull_socket = None
         if self._transport is not None:
             self._transport.abort()
             self._transport = None
@@ -151,8 +192,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
-        is_unreachable = isinstance(exc, OSError) and not isinstance(exc, ConnectionError)
-        self._fail(CloseReason.TIMEOUT if is_unreachable else CloseReason.RESET)
+        self._fail(_classify_error(exc))
 
     @abstractmethod
     def _handle_tls_established(self) -> None: ...
@@ -168,8 +208,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
             self._loop.call_soon(self._resume_reading)
 
     def _resume_reading(self) -> None:
-        if self._transport is not None and not self._transport.is_closing():
-            self._transport.resume_reading()
+        self.set_pulled(self._is_pulled)
 
     def _advance_handshake(self, data: memoryview) -> None:
         if (tls := self._tls) is None:
@@ -239,6 +278,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         Closing a socket that has unread input sends a reset, which would destroy the bytes still in transit.
         """
         self._release_buffers()
+        self.set_pulled(False)
         self._start_linger_timer()
         if self._transport is not None and not self._transport.is_closing():
             self._transport.write_eof()

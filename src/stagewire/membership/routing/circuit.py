@@ -32,6 +32,7 @@ class Circuit:
     """Implements `Connection`. `number` is positive at the end that opened it."""
 
     source_host = ""
+    frame_wait_s = 0.0
 
     def __init__(self, table: "CircuitTable", peer_id: NodeId, number: int) -> None:
         self.peer_id = peer_id
@@ -65,6 +66,12 @@ class Circuit:
 
     def get_buffered_bytes(self) -> int:
         return self._queued_bytes + self.stream.unsent_bytes
+
+    def set_pulled(self, is_pulled: bool) -> None:
+        """Its link also carries other circuits, so its frames are always delivered as they arrive."""
+
+    def pull_frames(self) -> None:
+        """No frame waits."""
 
     def close(self) -> None:
         if not self._is_closed:

@@ -54,6 +54,7 @@ class Worker:
         self._fence = context.fence
         self._clock = context.environment.clock
         self._links = links
+        self._decode_input = links.decode_input
         self._handle_error = handle_error
         self._activation_bytes = context.backend.activation_bytes
         self._log = RateLimitedLog(context.environment)
@@ -73,7 +74,7 @@ class Worker:
         if wiring is None or sender != wiring.predecessor:
             self._reject_batch(batch, "stale_epoch" if wiring is None else "wrong_sender")
             return
-        work = WorkItem(batch, [], payload, 0, 0, 0, self._clock.now())
+        work = WorkItem(batch, [], payload, 0, 0, 0, self._clock.now() - self._decode_input.get_frame_wait())
         for attempt_id, position, count, tokens in batch.segments:
             sequence = self.sequences.get(attempt_id)
             if isinstance(tokens, int):
@@ -133,6 +134,7 @@ class Worker:
         running, self.running, self.loaded, self._probe = self.running, None, None, None
         if running is not None:
             self.device.abandon_pass()
+            self._decode_input.stop_pulls()
             for work in () if self.is_probing else running.items:
                 self._outputs.append(WorkItem(_copy_without_segments(work.batch), [], None, 0, 0, 0))
         self.is_probing = False
@@ -233,12 +235,22 @@ class Worker:
         return None
 
     def _handle_pass_end(self, forward_pass: ForwardPass) -> None:
-        if forward_pass is self.running:
-            self._collect_outputs(forward_pass)
-            self.run_passes()
-        else:
+        if forward_pass is not self.running:
             duration_s = self._clock.now() - forward_pass.started_at
             self.longest_abandoned_pass_s = max(self.longest_abandoned_pass_s, duration_s)
+            return
+        self._collect_outputs(forward_pass)
+        decode_input = self._decode_input
+        if decode_input.is_pulled:
+            self._release_outputs()
+            decode_input.pull_frames()
+        if self.running is None:
+            self.run_passes()
+        # The event loop decrypts frames beside the passes of a concurrent device.
+        if (running := self.running) is None or self.device.is_concurrent:
+            decode_input.stop_pulls()
+        else:
+            decode_input.plan_pulls(running.token_count, running.ended_at - running.started_at)
 
     def _collect_outputs(self, forward_pass: ForwardPass) -> None:
         self.running = None

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.cost import EFFICIENT_FRAME_BYTES, NOTICEABLE_DELAY_S
 from stagewire.pipeline.links.bulk import BulkLink, BulkLinks
+from stagewire.pipeline.links.decode_input import DecodeInput
 from stagewire.pipeline.links.window import STALE_TIME_S
 from stagewire.pipeline.messages import DECODE_LANE, RingReport
 from stagewire.pipeline.stage_messages import Batch, LinkProbe
@@ -31,6 +32,7 @@ class RingLinks:
 
     def __init__(self, context: StageContext, bulk_links: BulkLinks) -> None:
         self.backlog_time_s = 0.0  # While the window to the successor is full. Each heartbeat takes one sample.
+        self.decode_input = DecodeInput(context)
         self._actor = context.actor
         self._membership = context.membership
         self._clock = context.environment.clock
@@ -49,6 +51,7 @@ class RingLinks:
         self._checked_at = self._reported_at = 0.0
 
     def end_epoch(self) -> None:
+        self.decode_input.check_input(None)
         if self._link is not None:
             self._link.discard_queue()
         self._link, self._unsent_probe_count = None, 0
@@ -94,6 +97,7 @@ class RingLinks:
 
     def check_inbound(self, wiring: Wiring, report: RingReport, interval_s: float) -> None:
         """Add the state of the link from the predecessor to `report`."""
+        self.decode_input.check_input(wiring)
         now = self._clock.now()
         elapsed_s, self._checked_at = min(now - self._checked_at, 2 * interval_s), now  # Less any suspension.
         delay_s = max(report.link_delay_s, report.cost.ring_time_s / len(wiring.members))

@@ -1,7 +1,9 @@
 """One end of a simulated TCP connection, including the authentication handshake."""
 
 import math
+from collections import deque
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 from stagewire.testing.simulation.fabric import Fabric
@@ -63,6 +65,7 @@ class SimulatedConnection:
         self.peer_id = peer_id
         self.peer_address = peer_address
         self.source_host = ""
+        self.frame_wait_s = 0.0
         self.service = service
         self._endpoint = endpoint
         self._network = endpoint.network
@@ -72,6 +75,8 @@ class SimulatedConnection:
         self._is_closed = False
         self._unsent_segments: list[_Segment] = []
         self._unread_bytes = 0
+        self._is_pulled = False
+        self._waiting_input: deque[tuple[float, Callable[[], None]]] = deque()  # With the time of its arrival.
         self._unacknowledged_since: float | None = None
         self._link_idle_at = 0.0
         self._last_arrival_at = 0.0
@@ -89,6 +94,18 @@ class SimulatedConnection:
 
     def get_buffered_bytes(self) -> int:
         return self._unread_bytes if self._peer is None else max(0, self._unread_bytes - SOCKET_BUFFER_BYTES)
+
+    def set_pulled(self, is_pulled: bool) -> None:
+        self._is_pulled = is_pulled
+        if self._waiting_input and not is_pulled:
+            self._endpoint.loop.call_soon(self.pull_frames)
+
+    def pull_frames(self) -> None:
+        while self._waiting_input:
+            arrived_at, deliver_input = self._waiting_input.popleft()
+            self.frame_wait_s = self._endpoint.loop.time() - arrived_at
+            deliver_input()
+        self.frame_wait_s = 0.0
 
     def close(self) -> None:
         if not self._is_closed:
@@ -243,7 +260,16 @@ class SimulatedConnection:
         else:
             scheduler.schedule(arrival_at, peer._endpoint.loop, method.__get__(peer), arguments)
 
+    def _accept_input(self, deliver_input: Callable[..., None], *arguments: Any) -> None:
+        if self._is_pulled or self._waiting_input:
+            self._waiting_input.append((self._endpoint.loop.time(), partial(deliver_input, *arguments)))
+        else:
+            deliver_input(*arguments)
+
     def _receive_frame(self, header: bytes, payload: Buffer | None, size: int) -> None:
+        self._accept_input(self._deliver_frame, header, payload, size)
+
+    def _deliver_frame(self, header: bytes, payload: Buffer | None, size: int) -> None:
         if self._is_closed:
             return
         assert self._peer is not None and self._handler is not None
@@ -252,6 +278,9 @@ class SimulatedConnection:
 
     def _fail(self, reason: CloseReason) -> None:
         self._unsent_segments.clear()
+        self._accept_input(self._deliver_close, reason)
+
+    def _deliver_close(self, reason: CloseReason) -> None:
         if not self._is_closed:
             self._mark_closed()
             if self._handler is not None:
