@@ -16,6 +16,7 @@ from stagewire.model.block_pool import PooledBlock, create_block
 from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState, StageModel
 from stagewire.model.synthetic_drafts import SpeculativeStage, SyntheticDrafter
 from stagewire.model.synthetic_tokenizer import VOCABULARY_SIZE, SyntheticTokenizer
+from stagewire.transport.buffers import allocate_aligned_buffer, allocate_buffer
 
 _WORD = np.dtype("<u4")
 _EOS_PERIOD = 256
@@ -101,11 +102,12 @@ class SyntheticStage:
         return cache
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:
-        activations = np.empty((len(token_ids), len(self._embedding)), _WORD)
+        size = self._activation_bytes
+        activations = allocate_buffer(len(token_ids) * size)  # It is aligned, and becomes a frame without a copy.
         for position, token_id in enumerate(token_ids):
             _pack_key_into(self._key_bytes, 0, 2 * token_id + 1)
-            multiply(self._embedding, self._multiplier, activations[position])
-        return activations.data.cast("B")
+            multiply(self._embedding, self._multiplier, frombuffer(activations, _WORD, size // 4, position * size))
+        return activations
 
     def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
         size, offset = self._activation_bytes, 0
@@ -210,4 +212,6 @@ def _copy_digest(block: KvBlock | None) -> xxh3_64 | None:
 
 
 def _generate_weights(label: str, byte_count: int) -> NDArray[np.uint32]:
-    return frombuffer(hashlib.shake_128(label.encode()).digest(byte_count), _WORD)
+    weights = allocate_aligned_buffer(byte_count)
+    weights[:] = hashlib.shake_128(label.encode()).digest(byte_count)
+    return frombuffer(weights, _WORD)

@@ -39,12 +39,23 @@ def allocate_buffer(size: int) -> memoryview:
     return memoryview(storage)[:size]
 
 
+def allocate_aligned_buffer(size: int) -> memoryview:
+    """Return `size` zero bytes that start at a cache line, from outside the pool."""
+    return memoryview(_create_aligned_storage(size))[:size]
+
+
+def _create_aligned_storage(size: int) -> _Storage:
+    storage = _Storage(size + CACHE_LINE_BYTES)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(storage))
+    del storage[: -address % CACHE_LINE_BYTES]  # This advances the start, and moves no byte.
+    storage.payload_size = size
+    return storage
+
+
 def _create_storage(exponent: int, size: int) -> _Storage:
     pool, class_bytes = _pools[exponent], (1 << exponent) + _HEADER_BYTES
     is_pooled = len(pool) < min(MAX_POOLED_COUNT, MAX_CLASS_BYTES >> exponent)
-    storage = _Storage((class_bytes if is_pooled else size) + _MIN_TAILROOM_BYTES + CACHE_LINE_BYTES)
-    address = ctypes.addressof(ctypes.c_char.from_buffer(storage))
-    del storage[: -address % CACHE_LINE_BYTES]  # This advances the start, and moves no byte.
+    storage = _create_aligned_storage((class_bytes if is_pooled else size) + _MIN_TAILROOM_BYTES)
     if is_pooled:
         pool.append(storage)
     return storage
