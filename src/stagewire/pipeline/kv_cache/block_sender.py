@@ -53,6 +53,7 @@ class Transfer:
     sent_count: int = 0
     sent_row_count: int = 0
     cache_lifetime_s: float = 0.0  # As in `BlockRange`.
+    is_deferrable: bool = False  # Its blocks are sent early only once they fill a frame.
 
     @property
     def unsent_count(self) -> int:
@@ -76,6 +77,7 @@ class BlockSender:
         self._pending: defaultdict[NodeId, dict[Transfer, None]] = defaultdict(dict)
         self._releases: defaultdict[NodeId, list[str]] = defaultdict(list)
         self._blocked_targets: set[NodeId] = set()  # Their links had no room.
+        self._due_times: dict[NodeId, float] = {}  # By when each target gets its next message.
         self._timer: Timer | None = None
         self._flush_at = math.inf
 
@@ -85,10 +87,11 @@ class BlockSender:
 
     def schedule_transfer(self, transfer: Transfer) -> None:
         self._pending[transfer.target][transfer] = None
-        is_behind = transfer.unsent_count > 1  # As after a prompt chunk, or for a new standby.
+        max_count = max(1, EFFICIENT_FRAME_BYTES // self._block_bytes) if transfer.is_deferrable else 1
+        is_behind = transfer.unsent_count > max_count  # As after a prompt chunk, or for a new standby.
         # Half a token time, because on a slow ring the cores may be saturated, and each frame costs CPU time (S8).
         early_s = min(self.copy_interval_s, max(NOTICEABLE_DELAY_S / 2, self.copy_interval_s / 8))
-        self._schedule_flush(early_s if is_behind else self.copy_interval_s)
+        self._schedule_flush(transfer.target, early_s if is_behind else self.copy_interval_s)
 
     def cancel_transfer(self, transfer: Transfer) -> None:
         self._pending.get(transfer.target, {}).pop(transfer, None)
@@ -96,7 +99,7 @@ class BlockSender:
     def release_request(self, target: NodeId, request_id: str) -> None:
         """Tell `target` that it need not retain the request's blocks."""
         self._releases[target].append(request_id)
-        self._schedule_flush(self.copy_interval_s)
+        self._schedule_flush(target, self.copy_interval_s)
 
     def cancel_release(self, target: NodeId, request_id: str) -> None:
         if request_id in self._releases.get(target, ()):
@@ -120,16 +123,29 @@ class BlockSender:
         self._releases.pop(target, None)
         self._blocked_targets.discard(target)
 
-    def _schedule_flush(self, delay_s: float) -> None:
-        if (flush_at := self._clock.now() + delay_s) < self._flush_at:
+    def _schedule_flush(self, target: NodeId, delay_s: float) -> None:
+        if (due_at := self._clock.now() + delay_s) < self._due_times.get(target, math.inf):
+            self._due_times[target] = due_at
+            self._start_timer(due_at)
+
+    def _start_timer(self, flush_at: float) -> None:
+        if flush_at < self._flush_at:
             if self._timer is not None:
                 self._timer.cancel()
+            delay_s = max(0.0, flush_at - self._clock.now())
             self._timer, self._flush_at = self._actor.call_later(delay_s, self._flush_targets), flush_at
 
     def _flush_targets(self) -> None:
+        """Targets that are due soon share this wake-up."""
+        due_before = max(self._flush_at, self._clock.now()) + self.copy_interval_s / 4
         self._timer, self._flush_at = None, math.inf
-        for target in list(self._pending | self._releases):
-            self._flush_target(target)
+        targets = [target for target, due_at in self._due_times.items() if due_at <= due_before]
+        for target in targets:
+            del self._due_times[target]
+        self._start_timer(min(self._due_times.values(), default=math.inf))
+        for target in targets:
+            if target in self._pending or target in self._releases:
+                self._flush_target(target)
 
     def _flush_target(self, target: NodeId) -> None:
         link, transfers = self._links.get_link(target), self._pending[target]

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from stagewire.actor import ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_finder import BlockFinder
@@ -63,8 +64,12 @@ class StandbyCopies:
             self._schedule_release()
 
     def schedule_copies(self, chain: BlockChain) -> None:
+        """Only the first standby follows an input closely. Each has all of its blocks soon after the last one."""
+        has_further_block = len(chain.token_ids) >= (len(chain.blocks) + 1) * BLOCK_POSITIONS
+        is_deferrable = False
         for transfer in self._copies[chain].transfers.values():
             if transfer is not None:
+                transfer.is_deferrable, is_deferrable = is_deferrable, has_further_block
                 self._sender.schedule_transfer(transfer)
 
     def remove_chain(self, chain: BlockChain, *, is_finished: bool) -> None:
