@@ -22,6 +22,7 @@ from stagewire.model.cgroups import read_cgroup_files
 
 DEFAULT_DISK_DIRECTORY = "/var/tmp"  # /tmp is often a tmpfs, whose files use memory.
 MEMORY_MARGIN = 1 / 8  # Of the machine's memory and of each cgroup's. KV blocks leave it available.
+UNLIMITED_CGROUP_BYTES = 2**62  # Version 1 reports a number above this instead of "max".
 
 T = TypeVar("T")
 
@@ -122,7 +123,10 @@ class SystemHost:
     def _read_cgroups(self) -> Iterator[tuple[int, int]]:
         """Yield the limit of each cgroup that has one, and its usage without the page cache that nothing maps."""
         names = ("memory.limit_in_bytes", "memory.max"), ("memory.usage_in_bytes", "memory.current")
-        limits, usages = (read_cgroup_files("memory", pair, self._root) for pair in names)
+        limits = list(read_cgroup_files("memory", names[0], self._root))
+        if not any(limit.isdigit() and int(limit) < UNLIMITED_CGROUP_BYTES for limit in limits):
+            return  # Reading the other files each second would cost a hundredth of a busy stage's CPU time.
+        usages = read_cgroup_files("memory", names[1], self._root)
         texts = read_cgroup_files("memory", ("memory.stat", "memory.stat"), self._root)
         for limit, usage, text in zip(limits, usages, texts, strict=False):
             if limit.isdigit():
