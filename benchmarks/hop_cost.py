@@ -2,8 +2,9 @@
 
     python benchmarks/hop_cost.py chat --source old --source . --rounds 5
 
-Each checkout gets one cluster. The clusters take turns, and every round sends each the same lengths, so the ratios
-within a round resolve differences of a few percent. All checkouts must return the same text.
+Each checkout gets one cluster, and each round sends every cluster the same requests, which must return the same text.
+By default the clusters work at once on the same cores. They then meet the same noise, so their ratios resolve about 2%.
+Rates and first tokens need `--in-turn`, unless the cores suffice for all.
 """
 
 import argparse
@@ -105,6 +106,16 @@ async def measure_round(cluster, plans, seed):
     return figures, texts
 
 
+async def measure_clusters(clusters, plans, seed, is_in_turn):
+    """Return the figures of each source."""
+    sources = random.sample(list(clusters), len(clusters))
+    rounds = (measure_round(clusters[source], plans, seed) for source in sources)
+    outputs = [await each for each in rounds] if is_in_turn else await asyncio.gather(*rounds)
+    if any(texts != outputs[0][1] or not all(map(all, texts)) for _, texts in outputs):
+        raise SystemExit(f"the texts of round {seed} are empty or differ between the sources")
+    return {source: figures for source, (figures, _) in zip(sources, outputs, strict=True)}
+
+
 def print_results(results):
     """`results` maps each source to its rounds. A ratio is the median of those within each round."""
     reference = next(iter(results.values()))
@@ -122,6 +133,7 @@ def main():
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--source", type=parse_source, action="append", required=True, help="a checkout; repeatable")
     parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--in-turn", action="store_true", help="load one cluster at a time")
     parser.add_argument("--pipelines", type=int, default=1)
     parser.add_argument("--stages", type=int, default=8)
     parser.add_argument("--clients", type=int, help="for each pipeline")
@@ -141,14 +153,10 @@ def main():
             case = CASES[name]._replace(client_count=options.clients or CASES[name].client_count)
             plans, results = plan_clients(case, options.pipelines), {source: [] for source in clusters}
             for round_index in range(1 + options.rounds):  # The first round is the warm-up.
-                outputs = []
-                for source in random.sample(list(clusters), len(clusters)):
-                    figures, texts = asyncio.run(measure_round(clusters[source], plans, f"{name}/{round_index}"))
-                    results[source] += [figures] * (round_index > 0)
-                    outputs.append(texts)
-                if any(texts != outputs[0] or not all(map(all, texts)) for texts in outputs):
-                    raise SystemExit(f"the texts of round {round_index} are empty or differ between the sources")
-                if round_index and not case.delay_factor:
+                figures = asyncio.run(measure_clusters(clusters, plans, f"{name}/{round_index}", options.in_turn))
+                for source in figures if round_index else ():
+                    results[source].append(figures[source])
+                if round_index and options.in_turn and not case.delay_factor:
                     results.setdefault("floor_ring.py", []).append({"tokens_per_s": run_floor_ring(case.client_count)})
             print(f"== {name}")
             print_results(results)
