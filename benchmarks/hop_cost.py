@@ -37,7 +37,7 @@ class Case(NamedTuple):
 
 CASES = {
     "chat": Case(1, 15, 50, 15 * 50 // CHAT_OUTPUT_TOKENS),
-    "decode": Case(1, 15, 30, 0),
+    "decode": Case(1, 15, 100, 0),
     "decode-no-delay": Case(0, 15, 400, 0),
     "prefill": Case(1, 1, 0, 10),
 }
