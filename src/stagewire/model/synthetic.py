@@ -113,9 +113,10 @@ class SyntheticStage:
         size, offset = self._activation_bytes, 0
         if len(activations) != sum(position_counts) * size:
             raise ValueError(f"activations has {len(activations)} bytes, expected {sum(position_counts)} times {size}")
-        for cache, position_count in zip(caches, position_counts, strict=True):
+        for index, cache in enumerate(caches):
             assert isinstance(cache, SyntheticCache)
-            for _ in range(position_count):
+            end = offset + position_counts[index] * size
+            while offset < end:
                 self._transform_position(cache, activations[offset : offset + size])
                 offset += size
 

@@ -95,6 +95,8 @@ class FrameDecoder(_FrameCipher):
                 size = min(len(data), len(self.unfilled))
                 self.unfilled[:size] = data[:size]
                 self.commit_bytes(size)
+            if size == len(data):
+                return
             data = data[size:]
 
     def commit_bytes(self, size: int) -> None:

@@ -79,13 +79,13 @@ class InlineDevice:
             self._timer.start(compute_deadline(self._compute, self._running))
 
     def start_pass(self, forward_pass: ForwardPass) -> bool:
-        submitted_at = self._clock.now()
-        forward_pass.started_at = max(forward_pass.queued_at, self._available_at)
+        submitted_at, queued_at = self._clock.now(), forward_pass.queued_at
+        started_at = forward_pass.started_at = queued_at if queued_at > self._available_at else self._available_at
         forward_pass.compute_outputs()
         deadline, now = compute_deadline(self._compute, forward_pass), self._clock.now()
-        forward_pass.ended_at = max(deadline, forward_pass.started_at + now - submitted_at)
-        self._available_at, is_overdue = forward_pass.ended_at, now >= deadline
-        if is_overdue and not forward_pass.position_count and not self._is_suspended:
+        computed_at = started_at + now - submitted_at
+        self._available_at = forward_pass.ended_at = deadline if deadline > computed_at else computed_at
+        if now >= deadline and not forward_pass.position_count and not self._is_suspended:
             self._clock.request_polling()
             return True
         # Even an overdue prefill pass ends from the event loop, which first reads any decode work that has arrived.

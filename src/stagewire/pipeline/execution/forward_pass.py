@@ -83,10 +83,12 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
 
     def _compute_work(self, work: WorkItem) -> None:
         loaded, sequences, segments = self.loaded, work.sequences, work.batch.segments
-        model, caches, counts = loaded.model, [], []
-        for sequence, segment in zip(sequences, segments, strict=True):
+        model, caches, counts, may_update = loaded.model, [], [], self.reads_rows or work.has_drafts
+        for index, (_, position, count, _) in enumerate(segments):
+            sequence = sequences[index]
             caches.append(_restore_cache(model, sequence) if sequence.cache is None else sequence.cache)
-            counts.append(segment[2])
+            counts.append(count)
+            may_update |= position % BLOCK_POSITIONS + count >= BLOCK_POSITIONS
         if work.has_drafts:
             for sequence, cache, segment in zip(sequences, caches, segments, strict=True):
                 if segment[1] in sequence.draft_positions:
@@ -100,7 +102,13 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
                     token_ids += tokens
             payload = work.payload = model.embed_tokens(token_ids)
         model.forward(caches, counts, payload)
-        for sequence, (_, start, count, tokens) in zip(sequences, segments, strict=True):
+        if may_update:
+            self._read_updates(work)
+        if loaded.is_last:
+            self._sample_tokens(work, payload)
+
+    def _read_updates(self, work: WorkItem) -> None:
+        for sequence, (_, start, count, tokens) in zip(work.sequences, work.batch.segments, strict=True):
             end = start + count
             if not isinstance(tokens, int):  # Only the positions that this segment commits may be read (I6).
                 earlier, sequence.draft_positions = sequence.draft_positions, range(start + 1, end)
@@ -108,8 +116,6 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
             if self.reads_rows or start // BLOCK_POSITIONS < end // BLOCK_POSITIONS:
                 work.updates = work.updates or []
                 work.updates.append(self._read_state(sequence, start, end))
-        if loaded.is_last:
-            self._sample_tokens(work, payload)
 
     def _read_state(self, sequence: Sequence, start: int, end: int) -> StateUpdate:
         cache = sequence.cache

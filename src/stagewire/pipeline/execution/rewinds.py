@@ -20,7 +20,3 @@ def accept_drafts(sequence: Sequence, position: int, token_ids: DraftTokens) -> 
     committed_ids.append(token_ids[0])
     sequence.draft_ids, sequence.next_position = token_ids[1:], position + len(token_ids)
     return True
-
-
-def is_duplicate(sequence: Sequence, position: int, tokens: int | DraftTokens) -> bool:
-    return position < sequence.next_position

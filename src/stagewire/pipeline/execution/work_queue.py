@@ -28,6 +28,7 @@ class WorkQueue:
         self.sending_s = 0.0  # For one position.
         self._tokens: deque[WorkItem] = deque()
         self._inputs = self._replays, self._chunks = _InputQueue(), _InputQueue()
+        self._credited_count: int | None = None  # Another pass of this many tokens would leave each credit as it is.
 
     def add_work(self, work: WorkItem) -> None:
         self.work_count += 1
@@ -39,15 +40,18 @@ class WorkQueue:
     def take_items(self, cost: PassCost) -> list[WorkItem]:
         inputs = self._replays if self._replays.items else self._chunks
         if not self._tokens:  # One chunk at a time stays in the CPU's cache, and reaches the next stage soonest.
-            inputs.credit_s = max(inputs.credit_s, 0.0)
+            inputs.credit_s, self._credited_count = max(inputs.credit_s, 0.0), None
             items = [inputs.items.popleft()]
         elif not inputs.items or inputs.credit_s <= 0:
-            items = [self._tokens.popleft()]
-            duration_s = _predict_work(cost, items[0])
-            for queue in self._inputs:
-                queue.credit_s = min(queue.credit_s, 0.0) + duration_s
+            items = [work := self._tokens.popleft()]
+            if work.token_count != self._credited_count:
+                duration_s = _predict_work(cost, work)
+                for queue in self._inputs:
+                    queue.credit_s = min(queue.credit_s, 0.0) + duration_s
+                is_full = self._replays.credit_s == self._chunks.credit_s == duration_s
+                self._credited_count = work.token_count if is_full else None
         else:
-            items = []
+            items, self._credited_count = [], None
             while inputs.items and inputs.credit_s > 0:
                 items.append(work := inputs.items.popleft())
                 process_s = 2 * work.position_count * self.sending_s  # Receiving takes as long as sending.

@@ -12,7 +12,7 @@ from stagewire.pipeline.execution.device import create_device
 from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, WorkItem
 from stagewire.pipeline.execution.late_tokens import watch_late_samples
 from stagewire.pipeline.execution.pass_statistics import PassStatistics
-from stagewire.pipeline.execution.rewinds import accept_drafts, is_duplicate
+from stagewire.pipeline.execution.rewinds import accept_drafts
 from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.pipeline.execution.work_queue import WorkQueue
@@ -22,7 +22,6 @@ from stagewire.pipeline.stage_messages import (
     Batch,
     BatchFinished,
     CloseSequence,
-    DraftTokens,
     OpenSequence,
     SequenceFailed,
 )
@@ -79,7 +78,7 @@ class Worker:
             sequence = self.sequences.get(attempt_id)
             if isinstance(tokens, int):
                 if sequence is None or not sequence.is_next_position(position):
-                    sequence = self._check_segment(wiring, attempt_id, position, count, tokens)
+                    sequence = self._check_segment(wiring, attempt_id, position, count, has_drafts=False)
                     if sequence is None:
                         continue
                 sequence.next_position = position + count
@@ -92,7 +91,7 @@ class Worker:
                 work.token_count += count
                 work.has_drafts = True
             else:
-                self._check_segment(wiring, attempt_id, position, count, tokens)
+                self._check_segment(wiring, attempt_id, position, count, has_drafts=True)
                 continue
             work.sequences.append(sequence)
             work.context_count += position * count
@@ -166,22 +165,22 @@ class Worker:
                 self._release_outputs()
             if (forward_pass := self._take_pass()) is None:
                 break
-            self.running, forward_pass.started_at = forward_pass, self._clock.now()
+            self.running = forward_pass
             if device.start_pass(forward_pass):
                 self._collect_outputs(forward_pass)
         if self._outputs:
             self._release_outputs()
 
     def _check_segment(
-        self, wiring: Wiring, attempt_id: str, position: int, count: int, tokens: int | DraftTokens
+        self, wiring: Wiring, attempt_id: str, position: int, count: int, *, has_drafts: bool
     ) -> Sequence | None:
         """Return the segment's sequence if the segment is its first, and else reject the segment."""
         sequence = self.sequences.get(attempt_id)
-        if sequence is not None and sequence.next_position == NOT_STARTED and isinstance(tokens, int):
+        if sequence is not None and sequence.next_position == NOT_STARTED and not has_drafts:
             self.table.start_sequence(sequence, position)
             if position == sequence.next_position:
                 return sequence
-        if sequence is not None and is_duplicate(sequence, position, tokens):
+        if sequence is not None and position < sequence.next_position:
             reason = "duplicate"
         else:
             reason = EndReason.UNKNOWN_ATTEMPT if sequence is None else EndReason.GAP
@@ -207,11 +206,13 @@ class Worker:
 
     def _take_pass(self) -> ForwardPass | None:
         if self._probe is not None:
-            self.is_probing, self._probe[0].queued_at = True, self._clock.now()
-            return self._probe[0]
+            self.is_probing, probe = True, self._probe[0]
+            probe.queued_at = probe.started_at = self._clock.now()
+            return probe
         while self._queue.work_count and self.loaded is not None and self._fence.check_lease() is not None:
+            now = self._clock.now()
             if self._runnable_since is None:
-                self._runnable_since = self._clock.now()
+                self._runnable_since = now
             items = self._queue.take_items(self.cost)
             token_count = position_count = context_count = 0
             for work in items:
@@ -227,9 +228,11 @@ class Worker:
                 position_count += work.position_count
                 context_count += work.context_count
             if items:
-                counts = token_count, position_count, context_count
-                queued_at = max(items[-1].queued_at, self._runnable_since)
-                return ForwardPass(self.loaded, items, *counts, self.reads_rows, queued_at)
+                if (queued_at := items[-1].queued_at) < self._runnable_since:
+                    queued_at = self._runnable_since
+                return ForwardPass(
+                    self.loaded, items, token_count, position_count, context_count, self.reads_rows, queued_at, now
+                )
         if self._queue.work_count:
             self._runnable_since = None
         return None
@@ -266,9 +269,9 @@ class Worker:
                 if work.error is not None:
                     has_error = True
                     self._drop_failed_work(work)
+                self._outputs.append(work)
             if not has_error:
                 self.statistics.record_pass(self.cost, forward_pass, self._clock.now())
-            self._outputs.extend(forward_pass.items)
         if self._closed_sequences:
             self._free_caches()
 
@@ -286,14 +289,13 @@ class Worker:
     def _release_outputs(self) -> None:
         outputs = self._outputs
         while outputs:
-            work = outputs[0]
+            work = outputs.popleft()
             batch, position_count = work.batch, work.token_count + work.position_count if work.sequences else 0
             if self._fence.check_epoch(batch) is None:  # The epoch ended during the pass.
-                outputs.popleft()
                 continue
             if (wiring := self._fence.admit_output(position_count)) is None:
+                outputs.appendleft(work)
                 return
-            outputs.popleft()
             self.processed_count += position_count
             released_at = self._clock.now()
             for active_sequence in work.sequences:
@@ -311,9 +313,10 @@ class Worker:
                 if work.position_count:
                     sample_s = (self._clock.now() - released_at) / work.position_count
                     self._queue.sending_s = average_overhead(self._queue.sending_s, sample_s)
-            for update in work.updates or ():
-                if not update.sequence.is_closed:
-                    self.table.store_update(update)
+            if work.updates:
+                for update in work.updates:
+                    if not update.sequence.is_closed:
+                        self.table.store_update(update)
 
     def _remove_sequence(self, attempt_id: str, *, is_finished: bool = False) -> None:
         if sequence := self.table.remove_sequence(attempt_id, is_finished=is_finished):
