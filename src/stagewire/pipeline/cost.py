@@ -165,8 +165,6 @@ class PipelineCost(msgspec.Struct, array_like=True):
         chunk_overhead_s = fixed_s * self.activation_bytes / MAX_POOLED_BYTES
         return device_s + chunk_overhead_s
 
-        return max(device_s + chunk_overhead_s, self.slowest_link_s)
-
 
 def remove_queueing(cost: PipelineCost) -> PipelineCost:
     """Return `cost` without the time for which heartbeats wait at busy stages and links."""
