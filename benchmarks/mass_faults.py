@@ -35,7 +35,7 @@ FAULTS = {
     "site-cut": "a site is cut off with its clients",
     "random-cut": "a random third of the machines is cut off with a third of the clients",
 }
-CLIENT_DETECTION_S = 0.5  # The Python client's time to leave a silent entry node.
+CUT_STEP_COUNT = 5
 SAMPLE_INTERVAL_S = 0.1
 STEADY_WINDOW_S = 4.0  # Before the fault.
 
@@ -51,6 +51,7 @@ class Side:
 
     def __init__(self, run, machines):
         self.entries = [entry for entry in run.entries if entry in machines]
+        machines = [machine for machine in machines if machine.process.is_alive]
         self.node_ids = {machine.node_id for machine in machines}
         self.lost_ids = [machine.node_id for machine in run.cluster.machines if machine not in machines]
         self.expected_count = (len(machines) - len(self.entries)) // run.options.stages
@@ -83,8 +84,9 @@ class Side:
 
 class Run:
     def __init__(self, options, seed):
-        model = ModelConfig(stage_count=options.stages)
-        self.cluster = create_cluster(seed, Config(model=model, compute=ComputeConfig(prefill_delay_ms=0.12)))
+        model = ModelConfig(stage_count=options.stages, kv_bytes_per_token=options.kv_bytes)
+        compute = ComputeConfig(options.delay_ms, options.prefill_delay_ms)
+        self.cluster = create_cluster(seed, Config(model=model, compute=compute))
         self.options, self.world, self.random = options, self.cluster.world, random.Random(seed)
         rows = list(sample_trace(seed))
         self.lengths = [(row.prompt_tokens, min(row.output_tokens, MAX_OUTPUT_TOKENS)) for row in rows]
@@ -92,7 +94,8 @@ class Run:
         self.entries = []
         self.reachable_entries = {}  # By the entry node that a client prefers.
         self.home_entries = {}  # By client.
-        self.start_positions = {}  # By client: of each attempt that the stages opened after the fault.
+        self.loss_timer = None
+        self.replay_counts = {}  # By entry node and request: the longest replay after the fault.
 
     def start_nodes(self):
         """Pipelines and entry nodes are assigned to the sites in rotation."""
@@ -125,7 +128,7 @@ class Run:
         return client
 
     def start_load(self):
-        started_at, clients = self.world.now, [None] * (STREAMS_PER_PIPELINE * self.options.pipelines)
+        started_at, clients = self.world.now, [None] * (self.options.streams * self.options.pipelines)
 
         def refill_clients():
             share = (self.world.now - started_at) / (self.options.warmup / 2)
@@ -135,6 +138,15 @@ class Run:
             self.world.call_later(REFILL_INTERVAL_S, refill_clients)
 
         refill_clients()
+        if self.options.loss_interval:
+            self.loss_timer = self.world.call_later(self.options.loss_interval, self.lose_stage)
+
+    def lose_stage(self):
+        """A machine vanishes, and an empty one starts at its site."""
+        stage = self.random.choice(self.cluster.stages)
+        stage.process.kill(silent=True)
+        self.cluster.start_stage(site=stage.site)
+        self.loss_timer = self.world.call_later(self.options.loss_interval, self.lose_stage)
 
     def summarize_steady_state(self):
         start, streams = self.world.now - STEADY_WINDOW_S, [client.stream for client in self.cluster.clients]
@@ -143,22 +155,38 @@ class Run:
         return {
             "tokens_per_s": sum(time > start for stream in streams for time in stream.token_times) / STEADY_WINDOW_S,
             "local_share": round(sum(e.site == a.view.wiring.site for e, a in attempts) / len(attempts), 2),
+            "gap_s": get_percentiles(max(stream.get_token_gaps(), default=0.0) for stream in streams),
             "first_token_s": get_percentiles(stream.token_times[0] - stream.sent_at for stream in started),
         }
 
+    def select_cut_stages(self):
+        stages, count = self.cluster.stages, len(self.cluster.stages) // 3
+        if (intact_count := self.options.intact) is None:
+            return self.random.sample(stages, count)
+        locations = [view.location for view in self.entries[0].node.dispatcher.views.values() if view.is_ready]
+        cut_ids = [self.random.choice(location) for location in locations[intact_count:]]
+        other_ids = [node_id for location in locations[intact_count:] for node_id in location if node_id not in cut_ids]
+        cut_ids += self.random.sample(other_ids, count - len(cut_ids))
+        return [stage for stage in stages if stage.node_id in cut_ids]
+
     def inject_fault(self):
         cluster, stages, fault = self.cluster, self.cluster.stages, self.options.fault
+        if self.loss_timer:
+            self.loss_timer.cancel()
         if fault == "mass-loss":
             affected = [*self.random.sample(stages, len(stages) // 10), self.entries[-1]]
         elif fault == "random-cut":
-            affected = self.random.sample(stages, len(stages) // 3) + self.entries[2::3]
+            affected = self.select_cut_stages() + self.entries[2::3]
         else:
             affected = [machine for machine in cluster.machines if machine.site == self.entries[-1].site]
         others = [machine for machine in cluster.machines if machine not in affected]
         sides = {"larger": Side(self, others)}
         if fault.endswith("cut"):
             sides["smaller"] = Side(self, affected)
-            cluster.network.partition([machine.host for machine in affected], [machine.host for machine in others])
+            hosts, other_hosts = [machine.host for machine in affected], [machine.host for machine in others]
+            for index in range(CUT_STEP_COUNT):
+                delay_s = self.options.cut_duration * index / (CUT_STEP_COUNT - 1)
+                self.world.call_later(delay_s, cluster.network.partition, hosts[index::CUT_STEP_COUNT], other_hosts)
         else:
             for machine in affected:
                 machine.process.kill(silent=True)
@@ -166,17 +194,21 @@ class Run:
         self.reachable_entries = {home: entry_sides.get(home, sides["larger"]).entries for home in self.entries}
         for client in [client for client in cluster.clients if not client.is_finished]:
             if client.entry not in client.get_entries():
-                self.world.call_later(CLIENT_DETECTION_S, client.connect)
+                self.world.call_later(self.options.client_detection, client.connect)
+                driver = client.entry.node.service.actor.driver_table.drivers.get(client.request_id)
+                if driver and fault.endswith("cut"):  # Its entry node receives no reset, so the stream continues there.
+                    driver.state.subscribe(lambda: None)
             if client.stream.token_times:
                 entry_sides.get(self.home_entries[client], sides["larger"]).clients.append(client)
         return sides
 
-    def record_start_positions(self):
+    def record_replays(self):
         for entry in self.cluster.entries:
             for attempt in entry.node.dispatcher.attempts.values():
                 if attempt.start_position is not None and not attempt.has_token and attempt.stream.token_ids:
                     key = entry, attempt.stream.record.request_id
-                    self.start_positions.setdefault(key, attempt.stream.position_count - attempt.start_position)
+                    count = attempt.stream.position_count - attempt.start_position
+                    self.replay_counts[key] = max(count, self.replay_counts.get(key, 0))
 
     def observe_recovery(self, sides):
         """Run until every possible pipeline works and every stream has resumed."""
@@ -188,7 +220,7 @@ class Run:
 
         while (elapsed_s := self.world.now - fault_at) < self.options.duration:
             self.world.run_for(SAMPLE_INTERVAL_S)
-            self.record_start_positions()
+            self.record_replays()
             for side in sides.values():
                 side.record_sample(elapsed_s + SAMPLE_INTERVAL_S)
             if elapsed_s > 6 and all(map(has_recovered, sides.values())):
@@ -200,7 +232,7 @@ class Run:
             return max((end - start for start, end in itertools.pairwise(times) if end > fault_at), default=0.0)
 
         request_ids = {client.request_id for client in side.clients}
-        counts = {key[1]: count for key, count in self.start_positions.items() if key[0] in side.entries}
+        counts = {key[1]: count for key, count in self.replay_counts.items() if key[0] in side.entries}
         replay_counts = [count for request_id, count in counts.items() if request_id in request_ids]
         moved = [client for client in side.clients if not self.home_entries[client].process.is_alive]
         return {
@@ -244,6 +276,14 @@ def create_parser():
     parser.add_argument("--sites", type=int, default=1)
     parser.add_argument("--site-delay-ms", type=float, default=35, help="one way")
     parser.add_argument("--link-rate", type=float, default=800, help="activations/s that each host can send")
+    parser.add_argument("--streams", type=int, default=STREAMS_PER_PIPELINE, help="of each pipeline")
+    parser.add_argument("--loss-interval", type=float, help="seconds between single losses during the warm-up")
+    parser.add_argument("--delay-ms", type=float, default=5, help="of a token; more saves the simulator's time")
+    parser.add_argument("--prefill-delay-ms", type=float, default=0.12)
+    parser.add_argument("--client-detection", type=float, default=0.5, help="seconds to leave a silent entry node")
+    parser.add_argument("--cut-duration", type=float, default=0, help="seconds until a cut has reached every machine")
+    parser.add_argument("--intact", type=int, help="the exact number of pipelines that `random-cut` spares")
+    parser.add_argument("--kv-bytes", type=int, default=256, help="of a row; fewer save the simulator's memory")
     parser.add_argument("--warmup", type=float, default=20)
     parser.add_argument("--duration", type=float, default=60, help="the longest observation after the fault")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
