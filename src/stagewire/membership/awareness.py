@@ -24,6 +24,11 @@ class Awareness:
     def is_isolated(self) -> bool:
         return self.get_silence_s() > self._settings.isolation_timeout_s
 
+    @property
+    def has_stalled(self) -> bool:
+        """Whether a timer of this node was late within `STALL_MEMORY_S`."""
+        return bool(self._stalls)
+
     def get_silence_s(self) -> float:
         """Return the time since the last datagram from any peer."""
         return self.clock.now() - self._last_receive_time

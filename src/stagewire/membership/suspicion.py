@@ -184,7 +184,7 @@ class SuspicionTimers:
     def _verify_port(self, suspicion: _Suspicion, remaining_count: int) -> None:
         """Silence may be packet loss, so it is verified `remaining_count` times. A refusal is verified once.
 
-        Other nodes have confirmed the report, so a large number of suspects casts no doubt on it.
+        Other nodes have confirmed the report, so neither many suspects nor silent relays cast doubt on it.
         """
         record = suspicion.record
         if remaining_count == 0 or suspicion.is_refused:
@@ -192,7 +192,8 @@ class SuspicionTimers:
             return
         self._channel.send_ping(record.address, record.node_id)
         bound_s = self._channel.get_round_trip_bound_s(record.node_id)
-        timeout_s = compute_probe_timeout(self._settings, bound_s, self._awareness.local_health_multiplier)
+        multiplier = self._awareness.local_health_multiplier if self._awareness.has_stalled else 1
+        timeout_s = compute_probe_timeout(self._settings, bound_s, multiplier)
         suspicion.port_timers += (
             self._channel.router.check_port(record, lambda is_open: self._record_port_state(suspicion, is_open)),
             ReplyTimer(self._awareness, timeout_s, lambda: self._verify_port(suspicion, remaining_count - 1)),

@@ -27,3 +27,4 @@ class PipelineSummary(msgspec.Struct):
     is_head_reachable: bool = False  # This entry node has a status of stage 0, and a usable link to it.
     stage_speeds: list[StageSpeed] = []  # By stage index, or empty.
     kv_usage: KvUsage = KvUsage()  # Of its latest heartbeat.
+    replay_wait_s: float = 0.0  # The longest for which a stream that is being replayed there has had no token.

@@ -41,6 +41,9 @@ INTERRUPTED_FRACTION = 0.1  # Of the pipelines, while any has streams: how many 
 DEATH_QUIET_PERIOD_S = 0.5
 REVIVAL_QUIET_PERIOD_S = 2.0  # When a partition heals, members revive one at a time and whole pipelines look broken.
 MAX_QUIET_PERIOD_S = 6.0  # Members that keep dying or reviving defer a plan for no longer.
+LATE_REPLAY_S = 1.0  # A longer wait than a planned move causes. It shows that streams still recover from a fault.
+RECOVERY_QUIET_PERIOD_S = 5.0  # Lets the streams spread, and the speeds that were measured beside the replays age.
+MAX_RECOVERY_PERIOD_S = 30.0
 MAX_SUBSTITUTION_DELAY_S = 10.0  # For which other moves defer a substitution, which completes a pipeline.
 BACKUP_DELAY_S = 5.0  # Times the rank. A backup acts on a plan that the leader, perhaps cut off, has left undone.
 
@@ -76,6 +79,7 @@ class Planner(Actor):
         self._is_view_complete = self._is_isolated = False
         self._revivals = QuietPeriod(self._clock, REVIVAL_QUIET_PERIOD_S, MAX_QUIET_PERIOD_S)
         self._deaths = QuietPeriod(self._clock, DEATH_QUIET_PERIOD_S, MAX_QUIET_PERIOD_S)
+        self._recovery = QuietPeriod(self._clock, RECOVERY_QUIET_PERIOD_S, MAX_RECOVERY_PERIOD_S)
         self._is_update_scheduled = self._is_plan_stale = False
         self._death_timer: Timer | None = None
         self._updated_at = self._plan_changed_at = self._connected_at = self._reviewed_at = self._clock.now()
@@ -223,6 +227,10 @@ class Planner(Actor):
     def _review_speeds(self, summaries: Sequence[PipelineSummary]) -> None:
         self._survey_links(is_idle=not any(summary.sequence_count for summary in summaries))
         self._view.latency.review_nodes()
+        if any(summary.replay_wait_s > LATE_REPLAY_S for summary in summaries):
+            self._recovery.record_event()
+        else:
+            self._recovery.rearm()
         self._send_verdicts(summaries)
         # One review later, the pipelines of the last change are wired, and can receive the streams of the next.
         is_changing = self._is_changing()
@@ -270,14 +278,14 @@ class Planner(Actor):
         self._submit_plan(self._compute_plan(max_interrupted_count=0, blocked_links=[node_ids]), "blocked_link")
 
     def _improve_pipelines(self, summaries: Sequence[PipelineSummary]) -> None:
-        """Make the changes that interrupt whole pipelines, a few at a time."""
+        """Make the changes that interrupt whole pipelines, a few at a time, and not while streams recover."""
         slow_pipelines = [
             summary.pipeline
             for summary in summaries
             if summary.ring_time_s >= DISTANT_ROUND_TRIP_S
             and all(node_id and self._view.latency.is_confirmed(node_id) for node_id in summary.stages)
         ]
-        if slow_pipelines == self._balanced_slow_pipelines:
+        if slow_pipelines == self._balanced_slow_pipelines or self._recovery.is_active:
             return
         self._balanced_slow_pipelines = slow_pipelines
         is_free_of_cost = not any(summary.sequence_count for summary in summaries) and not any(

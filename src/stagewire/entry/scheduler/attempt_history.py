@@ -3,12 +3,18 @@
 Output is a function of the request, so a fault that the request causes recurs at the same position. Others do not.
 """
 
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 from stagewire.entry.checkpoint import AttemptSummary
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.settings import CRASH_DETECTION_TIME_S, ISOLATION_CRASH_COUNT, MAX_CRASH_COUNT
+from stagewire.entry.scheduler.settings import (
+    CRASH_DETECTION_TIME_S,
+    ISOLATION_CRASH_COUNT,
+    MASS_LOSS_COUNT,
+    MAX_CRASH_COUNT,
+)
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberStatus
 from stagewire.pipeline.messages import Location, PositionRange, intersect_ranges
@@ -86,23 +92,37 @@ class AttemptHistory:
         is_last = self.stage_crash_count >= MAX_CRASH_COUNT - 1
         return self.failed_views.count(view) + (is_last and view.status.pipeline in self.crashed_pipelines)
 
-    def confirm_crashes(self, membership: Membership, now: float) -> None:
-        """A request ends one process. If no member or several have gone, the cause was a link, a site or a host."""
+    def confirm_crashes(self, membership: Membership, mass_loss_times: Sequence[float], now: float) -> None:
+        """A request ends one process. If no member or several have gone, the cause was a link, a site or a host.
+
+        So it was if other pipelines lost several members at that time. `mass_loss_times` is from `list_mass_losses`.
+        """
+        self.losses = [
+            loss
+            for loss in self.losses
+            if sum(abs(time - loss.lost_at) < CRASH_DETECTION_TIME_S for time in mass_loss_times) < MASS_LOSS_COUNT
+        ]
         for node_id in list(self.crashed_stages):
             if (record := membership.get_member(node_id)) and record.status is MemberStatus.ALIVE:
                 del self.crashed_stages[node_id]  # It was only unreachable: a restarted process has another id.
                 self.crashes = self.crashes._replace(fault_count=self.crashes.fault_count - 1)
         while self.losses and now - self.losses[0].lost_at >= CRASH_DETECTION_TIME_S:
             loss = self.losses.pop(0)
-            statuses = [
-                item.status if item else MemberStatus.DEAD for item in map(membership.get_member, loss.location)
-            ]
-            indexes = [
-                index for index, item in enumerate(statuses) if item in (MemberStatus.SUSPECT, MemberStatus.DEAD)
-            ]
+            indexes = _list_failed_stages(membership, loss.location)
             if len(indexes) == 1 and (node_id := loss.location[indexes[0]]) not in self.crashed_stages:
                 self.crashes = self.crashes.add_fault(loss.positions)
                 if self.crashes.fault_count == 1:  # The earlier ones were at another position.
                     self.crashed_stages.clear()
                 self.crashed_stages[node_id] = indexes[0]
                 self.crashed_pipelines.add(loss.pipeline)
+
+
+def list_mass_losses(membership: Membership, views: Iterable[PipelineView]) -> list[float]:
+    """Return the time of the last progress of each of `views` that has lost several members."""
+    stopped = (view for view in views if not view.is_responsive)
+    return [view.progress_at for view in stopped if len(_list_failed_stages(membership, view.location)) > 1]
+
+
+def _list_failed_stages(membership: Membership, location: Location) -> list[int]:
+    statuses = (item.status if item else MemberStatus.DEAD for item in map(membership.get_member, location))
+    return [index for index, item in enumerate(statuses) if item in (MemberStatus.SUSPECT, MemberStatus.DEAD)]

@@ -12,6 +12,7 @@ from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import ABANDONED
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler import recovery, settings
+from stagewire.entry.scheduler.attempt_history import list_mass_losses
 from stagewire.entry.scheduler.attempts import AttemptTable
 from stagewire.entry.scheduler.backpressure import IterationProbe
 from stagewire.entry.scheduler.detached import decide_preemptions, select_abandoned
@@ -45,6 +46,7 @@ from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE, StageName
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.registry import Registry
 from stagewire.transport.event_log import list_error_locations
+from stagewire.transport.interface import NodeId
 
 _ATTEMPT_REASONS = {
     EndReason.DECLINED: AttemptReason.NEW,
@@ -342,9 +344,10 @@ class Dispatcher(Actor):
 
     def _handle_silence(self, view: PipelineView, fault: recovery.Fault, now: float) -> float:
         """Return when to look at `view` again: soon, while streams that are not yet overdue lack a hedge."""
-        head = self.system.membership.get_member(view.head.node_id)
-        if view.has_timed_out(now) or (head is not None and not head.is_live):  # Only then can its hedges move.
+        if view.has_timed_out(now) or self._is_dead(view.head.node_id):
             self._abandon_pipeline(view, AttemptReason.SILENCE)
+        elif view.attempt_ids and any(map(self._is_dead, view.location)):  # Its statuses may still call it ready.
+            self._replace_lost_attempts(view, AttemptReason.SILENCE)
         table = self._table
         for attempt in table.list_attempts(view):
             if attempt is attempt.stream.hedge:
@@ -355,6 +358,10 @@ class Dispatcher(Actor):
         is_recent = now - view.progress_at < view.get_silence_timeout(now) + 2 * view.token_time_s
         is_unhedged = any(attempt.stream.hedge is None for attempt in table.list_attempts(view))
         return view.token_time_s / 10 if is_recent and is_unhedged else math.inf
+
+    def _is_dead(self, node_id: NodeId) -> bool:
+        record = self.system.membership.get_member(node_id)
+        return record is not None and not record.is_live
 
     def _check_streams(self, now: float, elapsed_s: float) -> None:
         table, detached = self._table, defaultdict[ModelPool, list[Stream]](list)
@@ -369,8 +376,10 @@ class Dispatcher(Actor):
             if stream.is_detached:
                 detached[stream.pool].append(stream)
         streams = [stream for stream in self.streams if is_complete or not stream.is_steady(now)]
+        membership, has_losses = self.system.membership, any(stream.history.losses for stream in streams)
+        mass_loss_times = list_mass_losses(membership, self.views.values()) if has_losses else []
         for stream in streams:
-            stream.check_crashes(self.system.membership, now)
+            stream.check_crashes(membership, mass_loss_times, now)
             if (attempt := stream.attempt) and not attempt.view.is_unresponsive:
                 if attempt.has_token or not stream.token_ids:
                     table.update_standbys(attempt, is_rebalancing=is_rebalancing)
@@ -415,6 +424,9 @@ class Dispatcher(Actor):
 
     def _abandon_pipeline(self, view: PipelineView, reason: AttemptReason) -> None:
         view.set_unready()
+        self._replace_lost_attempts(view, reason)
+
+    def _replace_lost_attempts(self, view: PipelineView, reason: AttemptReason) -> None:
         attempts = self._table.list_attempts(view)
         for attempt in attempts:
             attempt.stream.record_loss(attempt, self._clock.now())

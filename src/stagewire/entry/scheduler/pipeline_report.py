@@ -31,6 +31,8 @@ def summarize_pipelines(
             summary.is_head_reachable = view.link.is_usable
             summary.stage_speeds, summary.kv_usage = view.status.stage_speeds, view.status.kv_usage
             summary.token_time_s, summary.ring_time_s = view.token_time_s, view.status.ring_time_s
+            replays = (item for item in view.status.prefills if item.is_replay and view.is_responsive)
+            summary.replay_wait_s = max((item.waited_s for item in replays), default=0.0)
         summary.state, summary.reason = _find_state(registry, summary, view, fingerprints)
         summary.ready = summary.state == "ready"
         if view is not None and summary.state == "blocked":

@@ -22,7 +22,7 @@ from stagewire.pipeline.messages import MAX_STALL_FACTOR, MAX_TOKEN_WAIT_S
 
 class Action(enum.Enum):
     WAIT = enum.auto()  # For a usable pipeline.
-    DEFER = enum.auto()  # Until the requests with fewer crashes have started.
+    DEFER = enum.auto()  # Until the requests with fewer crashes have started, or a pipeline has room.
     START = enum.auto()  # An attempt on the target.
     FAIL = enum.auto()  # No stage could receive the request.
     HEDGE = enum.auto()  # On the target.
@@ -51,8 +51,30 @@ def decide_start(stream: Stream, now: float, target: PipelineView | None = None)
         return Decision(Action.WAIT)
     if all(_must_defer_attempt(stream, view, now) for view in views):
         return Decision(Action.DEFER)
-    view = target if target in views else select_pipeline(stream, views, now)
+    view = target if target in views else select_pipeline(stream, _select_uncrowded(stream, views, now), now)
+    if view is None:
+        return Decision(Action.DEFER)
     return Decision(Action.START if stream.is_encodable else Action.FAIL, view)
+
+
+def _select_uncrowded(stream: Stream, views: list[PipelineView], now: float) -> list[PipelineView]:
+    """While most pipelines are missing, the first that work take only their share, and other streams await the next.
+
+    Otherwise all streams would open on one pipeline, wait for each other there, and then move again. Every entry node
+    sees the same room, so each assumes that the others have sent as much as it has.
+    """
+    pool, node = stream.pool, stream.pool.node
+    if 2 * len(pool.list_usable()) >= len(pool.views):
+        return views
+
+    def has_room(view: PipelineView) -> bool:
+        is_new = now - view.ready_since < settings.REGROUPING_SPREAD_S
+        if not is_new and now - stream.waiting_since > settings.REGROUPING_TIME_S:
+            return True
+        count = view.count_sequences(stream.priority) + (node.rank[1] - 1) * len(view.unreported)
+        return count < view.get_stream_limit(node.config) * (1 if is_new else settings.MAX_SURVIVOR_LOAD)
+
+    return list(filter(has_room, views))
 
 
 class Fault(NamedTuple):
@@ -93,7 +115,7 @@ def _select_hedge_target(stream: Stream, fault: Fault, now: float) -> PipelineVi
 
     That one is then awaited. It is tried at once only after a single fault, which is unlikely to have broken it too.
     """
-    if not (routes := rank_pipelines(stream, stream.list_alternatives(), now)):
+    if not (routes := rank_pipelines(stream, _select_uncrowded(stream, stream.list_alternatives(), now), now)):
         return None
     best, survivor = routes[0], next((route for route in routes if route.view.progress_at > fault.ended_at), None)
     wait_s = 0.0 if fault.is_single else best.view.heartbeat_time_s
@@ -213,7 +235,7 @@ def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decis
     if attempt.is_fetching and not attempt.view.status.is_draining:  # A new fetch would wait for the same sources.
         views = [other for other in views if stream.locations.get(other.location)]
     own = estimate_next_token(attempt.view, stream, now, attempt)
-    remaining_s, min_gain_s = own.total_s, min_gain_s + settings.SERVICE_TIME_ERROR * own.service_s
+    remaining_s, min_gain_s = own.total_s, min_gain_s + settings.ESTIMATE_ERROR * own.total_s
     for target, estimate, _ in rank_pipelines(stream, views, now) if remaining_s > min_gain_s else ():
         overtaken_wait_s = MAX_TOKEN_WAIT_S - estimate.slack_s  # The longest of the inputs that it would delay.
         if remaining_s - max(estimate.total_s, overtaken_wait_s - (now - stream.waiting_since)) > min_gain_s:

@@ -67,7 +67,10 @@ MIN_EVIDENCE_S = 1.0  # A comparison of two pipelines must hold for this long, t
 EVIDENCE_RING_TIMES = 10  # Added to that before a move.
 URGENT_EVIDENCE_S = 0.25  # Replaces `MIN_EVIDENCE_S` for a request that a fault has interrupted.
 CROWDING_RATIO = 5 / 4  # Of two pipelines' stream counts and token times, at which an interrupted stream moves on.
-SERVICE_TIME_ERROR = 1 / 4  # The relative error of two pipelines' measured rates, which an input's move must also gain.
+ESTIMATE_ERROR = 1 / 4  # The relative error of two pipelines' measured rates, which an input's move must also gain.
+REGROUPING_TIME_S = 6.0  # After a loss of most pipelines, a stream waits this long for a regrouped one with room.
+REGROUPING_SPREAD_S = 1.0  # The pipelines of one regrouping are ready within this time of each other.
+MAX_SURVIVOR_LOAD = 4  # Of a pipeline's stream limit. Its tokens then still come sooner than a regrouping ends.
 MAX_REGENERATION_TIME_S = 5.0  # A shorter one does not justify asking every pipeline for a lost node's tokens.
 
 # Faults that a request may cause
@@ -78,6 +81,7 @@ MAX_LOST_ATTEMPT_SHARE = 1 / 4  # Of the stall timeout, so that only repeated lo
 ISOLATION_CRASH_COUNT = 2  # From then on, the request never runs beside another that has as many.
 MAX_CRASH_COUNT = 4  # Of one stage index.
 CRASH_DETECTION_TIME_S = 4.0  # By then, membership suspects a process that has ended.
+MASS_LOSS_COUNT = 2  # Pipelines that lose several members at one time. Two requests could do that to one.
 MIN_DEFERRAL_S = 0.5  # For each rank after an outage, in which the other entry nodes open their attempts.
 MAX_DEFERRAL_S = 2.0  # For each rank, while those attempts have no token.
 

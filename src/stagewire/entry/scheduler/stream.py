@@ -570,10 +570,10 @@ class Stream:
             view = attempt.view
             self.history.losses.append(PipelineLoss(view.location, positions, now, view.status.pipeline))
 
-    def check_crashes(self, membership: Membership, now: float) -> None:
+    def check_crashes(self, membership: Membership, mass_loss_times: Sequence[float], now: float) -> None:
         if not self.history.losses:
             return
-        self.history.confirm_crashes(membership, now)
+        self.history.confirm_crashes(membership, mass_loss_times, now)
         if self.history.stage_crash_count >= settings.MAX_CRASH_COUNT:
             self.fail(
                 "generation_failed", f"{settings.MAX_CRASH_COUNT} stage processes ended at one position of this request"
