@@ -5,7 +5,7 @@ import asyncio
 import aiohttp
 import pytest
 
-from stagewire.client import AsyncClient, StatusError, UnreachableError, event_stream, http_call
+from stagewire.client import AsyncClient, StatusError, UnreachableError, entry_monitor, event_stream, http_call
 from stagewire.client.entry_monitor import Health
 from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, serve_scripts
@@ -82,3 +82,18 @@ async def test_connect_timeouts_do_not_extend_the_resume_timeout(monkeypatch):
             await client.send_request("POST", "/v1/completions", b"{}")
     with expect_symptom():
         assert len(attempts) == 1
+
+
+async def test_resume_tries_only_one_of_the_nodes_that_were_lost_together(monkeypatch):
+    """The node that remains reaches no pipeline yet, as just after a partition."""
+    monkeypatch.setattr(entry_monitor, "check_port", lambda url: asyncio.Event().wait())
+    async with (
+        serve_scripts([*ALL_FRAMES[:3], "freeze"], entry_count=5) as entries,
+        AsyncClient(entries.urls) as client,
+        client.stream_completion("prompt") as stream,
+    ):
+        attempts = record_attempts(monkeypatch, client)
+        survivor = next(host for host in entries.sites if host != entries.requests[0].host)
+        entries.host_states = dict.fromkeys(entries.sites, "freeze") | {survivor: "unhealthy"}
+        await stream.read_text()
+    assert attempts[-1].url == f"http://{survivor}" and len(attempts) <= 2

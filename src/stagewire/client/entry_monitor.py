@@ -174,6 +174,14 @@ class Entry:
         round_trip_s = max(self.round_trips_s[-1], self.chunk_received_at - self.probe_started_at)
         return max(0.0, round_trip_s - MAX_NETWORK_ROUND_TRIP_S)
 
+    def get_rank(self, now: float) -> tuple[bool, Health]:
+        """A node whose probe is long overdue was probably lost with another, so those that answer rank higher."""
+        is_silent = self.chunk_received_at < self.probe_started_at < now - MAX_SILENCE_S
+        is_overdue = is_silent and now - self.probe_started_at > MAX_SILENCE_S + compute_probe_deadline(
+            self.round_trips_s
+        )
+        return self.health != Health.UNREACHABLE and not is_overdue, self.health
+
     def list_silent_streams(self, now: float, timeout_s: float = MAX_SILENCE_S) -> list[Callable[[], object]]:
         return [callback for callback, heard_at in self.suspicion_callbacks.items() if now - heard_at > timeout_s]
 

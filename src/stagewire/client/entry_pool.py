@@ -109,18 +109,19 @@ class EntryPool:
     ) -> T:
         """Call `send` for each of `entries`, by default all, until one answers other than with a retryable 5xx.
 
-        The healthiest nodes come first. Among those of equal health, `preferred` comes first, and then the nearest.
+        The nodes of the highest `Entry.get_rank` come first. Among them, `preferred` comes first, and then the nearest.
         Once `has_timed_out()`, no further unreachable node is tried, because each may take a timeout of its own.
         """
         self._rotation += 1
         remaining = list(entries or self.entries)
         last_error: ClientError | None = None
         while remaining and not self.is_closed:
-            best_health = max(entry.health for entry in remaining)
-            if last_error and best_health == Health.UNREACHABLE and has_timed_out():
+            now = time.monotonic()
+            is_answering, _ = best_rank = max(entry.get_rank(now) for entry in remaining)
+            if last_error and not is_answering and has_timed_out():
                 break
-            candidates = [entry for entry in remaining if entry.health == best_health]
-            nearest = list_nearest(candidates, time.monotonic())
+            candidates = [entry for entry in remaining if entry.get_rank(now) == best_rank]
+            nearest = list_nearest(candidates, now)
             entry = preferred if preferred in candidates else nearest[self._rotation % len(nearest)]
             remaining.remove(entry)
             if isinstance(last_error, StatusError) and Health.UNREACHABLE < entry.health < Health.HEALTHY:
