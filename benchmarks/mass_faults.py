@@ -89,7 +89,9 @@ class Run:
         self.cluster = create_cluster(seed, Config(model=model, compute=compute))
         self.options, self.world, self.random = options, self.cluster.world, random.Random(seed)
         rows = list(sample_trace(seed))
-        self.lengths = [(row.prompt_tokens, min(row.output_tokens, MAX_OUTPUT_TOKENS)) for row in rows]
+        self.lengths = [
+            (row.prompt_tokens // options.prompt_divisor, min(row.output_tokens, MAX_OUTPUT_TOKENS)) for row in rows
+        ]
         self.cumulative_outputs = list(itertools.accumulate(output_count for _, output_count in self.lengths))
         self.entries = []
         self.reachable_entries = {}  # By the entry node that a client prefers.
@@ -279,6 +281,7 @@ def create_parser():
     parser.add_argument("--streams", type=int, default=STREAMS_PER_PIPELINE, help="of each pipeline")
     parser.add_argument("--loss-interval", type=float, help="seconds between single losses during the warm-up")
     parser.add_argument("--delay-ms", type=float, default=5, help="of a token; more saves the simulator's time")
+    parser.add_argument("--prompt-divisor", type=int, default=1, help="shortens the prompts, for the same reason")
     parser.add_argument("--prefill-delay-ms", type=float, default=0.12)
     parser.add_argument("--client-detection", type=float, default=0.5, help="seconds to leave a silent entry node")
     parser.add_argument("--cut-duration", type=float, default=0, help="seconds until a cut has reached every machine")
