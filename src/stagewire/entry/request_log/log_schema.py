@@ -112,4 +112,6 @@ def read_metadata(connection: sqlite3.Connection) -> dict[str, bytes | None]:
 
 def write_metadata(connection: sqlite3.Connection, values: dict[str, bytes]) -> None:
     rows = [(key, value, compute_hash((key, value))) for key, value in values.items()]
-    connection.executemany("REPLACE INTO metadata VALUES (?, ?, ?)", rows)
+    # REPLACE would also rewrite a page of the index, in every commit.
+    update = "UPDATE SET value = excluded.value, checksum = excluded.checksum"
+    connection.executemany(f"INSERT INTO metadata VALUES (?, ?, ?) ON CONFLICT (key) DO {update}", rows)
