@@ -173,3 +173,18 @@ def test_decision_shares_the_next_commit_and_is_recorded_without_one(cluster, mo
     assert len(markers) <= 2 * 10 + 1
     cluster.world.run_for(0.25)
     assert member.list_row_states(request) == [RowState.DECIDED]
+
+
+def test_nodes_that_reach_different_stores_create_one_request_for_a_key_of_a_new_shard():
+    async def submit_key(node, key):
+        location = await node.log.locate_request(key, is_idempotent=True)
+        return location.existing or await node.log.create_request(location, b"prompt")
+
+    with LogCluster() as cluster:
+        nodes = cluster.start(5, sites=("a", "b", "c")).nodes
+        cluster.network.add_conditions(LinkConditions(delay_s=0.03, jitter_s=0.006))
+        cluster.network.reject_connections(nodes[1].host, [nodes[2].host, nodes[3].host])
+        cluster.wait_until(lambda: len(nodes[2].log.stores.responsive_peers) == 3)
+        pairs = [[node.process.spawn(submit_key(node, f"key-{index}")) for node in nodes[:3:2]] for index in range(10)]
+        cluster.wait_until(lambda: all(task.done() for pair in pairs for task in pair))
+        assert all(first.result().request_id == second.result().request_id for first, second in pairs)

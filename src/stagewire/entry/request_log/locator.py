@@ -75,6 +75,12 @@ class Locator:
                 ballot = OwnedBallot(view.view_id, (0, self._context.create_random_id(), 0))
                 return Location(format_request_id(key, view.group_id), group_id=view.group_id, owned_ballot=ballot)
             try:
+                location = await self._prepare_key(key, view.group_id)
+                # A node that reaches other stores may have created another first group for the shard meanwhile.
+                preferred = self._find_available_view(view.shard)
+                if location.existing or preferred is None or preferred.rank >= view.rank:
+                    return location
+                view = preferred
                 return await self._prepare_key(key, view.group_id)
             except UnavailableError:
                 if (other := await self.choose_group(view.shard)).group_id == view.group_id:
@@ -103,7 +109,7 @@ class Locator:
         started_at = clock.now()
         while True:
             views = self._views.list_shard_views(shard)
-            if view := next(filter(self._is_available, views), None):
+            if view := self._find_available_view(shard):
                 return view
             elapsed_s, store_count = clock.now() - started_at, len(stores.list_writable_stores())
             if store_count < MIN_STORE_COUNT:
@@ -117,6 +123,9 @@ class Locator:
             ):
                 return self._create_group(shard)
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _find_available_view(self, shard: int) -> View | None:
+        return next(filter(self._is_available, self._views.list_shard_views(shard)), None)
 
     def _is_available(self, view: View) -> bool:
         failed_at = self._proposer.failure_times.get(view.group_id)
