@@ -102,7 +102,7 @@ def start_reports(entry):
     """Start the periodic reports of `serve_api`, which the simulator omits."""
     node = entry.node
     names = "service", "dispatcher", "membership", "models", "check_health", "config", "exchange", "get_statistics"
-    fields = {name: getattr(node, name) for name in names}
+    fields = {name: getattr(node, name) for name in (*names, "size_setting")}
     context = SimpleNamespace(**fields, authenticator=Authenticator(()), config_path=None)
     entry.process.run(node.dispatcher.share_usage, node.exchange)
     return entry.process.run(ClusterReporter, context, LatencyMetrics())
