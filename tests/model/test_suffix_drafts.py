@@ -1,6 +1,6 @@
 from random import Random
 
-from stagewire.model.suffix_drafts import SuffixMatcher
+from stagewire.model.suffix_drafts import MAX_SEARCHED_POSITIONS, SuffixMatcher
 
 
 def test_drafts_continue_the_longest_match_and_then_the_latest():
@@ -15,6 +15,12 @@ def test_new_or_only_token_has_no_drafts():
 def test_periodic_text_continues_past_its_end():
     assert SuffixMatcher([7, 1, 2, 1, 2]).propose_drafts(5, 0.0) == [1, 2, 1, 2, 1]
     assert SuffixMatcher([3] * 110_000).propose_drafts(31, 0.0) == [3] * 31
+
+
+def test_only_the_latest_positions_are_searched():
+    token_ids = list(range(MAX_SEARCHED_POSITIONS + 100))
+    assert SuffixMatcher([*token_ids, 200]).propose_drafts(2, 0.0) == [201, 202]
+    assert SuffixMatcher([*token_ids, 50]).propose_drafts(2, 0.0) == []
 
 
 def test_longer_match_gets_more_drafts():

@@ -75,6 +75,17 @@ def test_failover_with_drafts_in_flight_resumes_from_the_copies(stage_index, row
         assert cluster.get_draft_counters(1 - start["pipeline"]).accepted_count
 
 
+def test_planned_move_continues_with_drafts():
+    with CheckedCluster(create_draft_config(0.7)).start(pipeline_count=2) as cluster:
+        client = cluster.submit_request(range(10), SAMPLING)
+        cluster.wait_until(lambda: len(client.stream.texts) > 10)
+        (start,) = cluster.world.get_events("attempt_started")
+        cluster.find_holder(start["pipeline"], 1).drain()
+        cluster.wait_until(lambda: any(attempt.is_replay for attempt in cluster.list_drafting_attempts()))
+        assert len(cluster.list_drafting_attempts()[-1].token_ids) < MAX_DRAFT_TOKENS
+        cluster.verify_completion()
+
+
 def test_other_entry_node_attaches_to_an_attempt_with_drafts_in_flight():
     with CheckedCluster(create_draft_config(0.7)).start() as cluster:
         client = cluster.submit_request(range(40), SamplingParams(max_tokens=300, ignore_eos=True))

@@ -7,7 +7,7 @@ import pytest
 from stagewire.config import ComputeConfig, Config, ModelConfig
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.pipeline.cost import PassCost
-from stagewire.pipeline.execution.forward_pass import ForwardPass
+from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel
 from stagewire.pipeline.execution.pass_statistics import PassStatistics
 from stagewire.pipeline.stage_messages import StoreBlocks
 from stagewire.testing.simulation.cluster import SimulatedCluster
@@ -56,8 +56,9 @@ def test_pass_that_never_ends_leaves_no_lane_pulled(cluster):
 
 
 def record_passes(statistics, cost, durations_s):
+    loaded = LoadedModel(None, False, False, 4)
     for duration_s in durations_s:
-        statistics.record_pass(cost, ForwardPass(None, [None], 1, 0, 0, ended_at=duration_s), duration_s)
+        statistics.record_pass(cost, ForwardPass(loaded, [None], 1, 0, 0, ended_at=duration_s), duration_s)
     return cost.predict_pass(1, 1, 0, 0)
 
 

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 import numpy as np
 
 MAX_SEARCHED_LENGTH = 32  # A longer match predicts hardly better.
+MAX_SEARCHED_POSITIONS = 2**18  # The latest ones. It bounds a search, which runs on the event loop, to about 0.4 ms.
 MAX_CANDIDATE_COUNT = 4096  # The latest occurrences of the last token. It bounds the search in repetitive text.
 MAX_LENGTH_CLASS = 8  # Match lengths with equal `bit_length` share their statistics.
 PRIOR_HALF_LENGTH = 3  # Before any measurement, a match of this length is expected to predict half of the tokens.
@@ -56,10 +57,11 @@ class SuffixMatcher:
         return (self._hit_counts[index] + PRIOR_WEIGHT * prior) / (self._prediction_counts[index] + PRIOR_WEIGHT)
 
     def _find_match(self) -> None:
-        token_ids, length = np.frombuffer(self._token_ids, np.uint32), 0
+        start = max(0, len(self._token_ids) - MAX_SEARCHED_POSITIONS)
+        token_ids, length = np.frombuffer(self._token_ids, np.uint32)[start:], 0
         indexes = np.flatnonzero(token_ids[:-1] == token_ids[-1])[-MAX_CANDIDATE_COUNT:]
         while len(indexes) and length < MAX_SEARCHED_LENGTH:
-            self._match_end, length = int(indexes[-1]) + 1, length + 1
+            self._match_end, length = start + int(indexes[-1]) + 1, length + 1
             indexes = indexes[(indexes >= length) & (token_ids[indexes - length] == token_ids[-1 - length])]
         self._match_length = length
 

@@ -3,6 +3,7 @@
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PassCost
 from stagewire.pipeline.execution.cost_model import average_overhead, record_pass
 from stagewire.pipeline.execution.forward_pass import ForwardPass
+from stagewire.pipeline.execution.row_cost import RowCostFit
 from stagewire.pipeline.speed import SpeedMeter
 from stagewire.transport.interface import Clock
 
@@ -23,6 +24,7 @@ class PassStatistics:
         self.decode_time_s = self.prefill_time_s = 0.0  # Of the device. A pass with any input position is a prefill.
         self._token_count = self._position_count = 0  # Of the previous sample.
         self._predicted_s = 0.0
+        self._row_cost_fit = RowCostFit()
         self._routine_count = 0  # Passes that no sample stands for yet.
         self._max_routine_count = 0.0
 
@@ -48,5 +50,7 @@ class PassStatistics:
         self.speed_meter.record_pass(token_count, position_count, self._predicted_s, duration_s + late_s)
 
     def _fit_cost(self, cost: PassCost, forward_pass: ForwardPass, duration_s: float, pass_count: int) -> None:
+        if forward_pass.loaded.verifies_drafts:
+            self._row_cost_fit.record_pass(cost, forward_pass, duration_s)
         self._predicted_s = record_pass(cost, forward_pass, duration_s, pass_count)
         self._max_routine_count = min(MAX_SAMPLED_PASS_COUNT, MAX_SAMPLED_TIME_S // self._predicted_s)

@@ -108,12 +108,13 @@ class DraftPlanner:
         return matcher.propose_drafts(offered_count, self.threshold.compute_min_probability(*counts))
 
     def _count_allowed_drafts(self, attempt: HeadAttempt) -> int:
-        """A resumed attempt first passes the positions that its predecessor may have had in flight.
+        """After a fault, an attempt first passes the positions that its predecessor may have had in flight.
 
         Entry nodes blame a request for faults that recur with no token in between. With drafts, each retry would yield
         one token and then reach the failing position again.
         """
-        if attempt.is_replay and len(attempt.token_ids) <= MAX_DRAFT_TOKENS:
+        follows_fault = attempt.request.deadline.was_interrupted or attempt.spec.is_isolated
+        if follows_fault and attempt.is_replay and len(attempt.token_ids) <= MAX_DRAFT_TOKENS:
             return 0
         output_limit = min(attempt.spec.sampling.max_tokens, attempt.token_limit)
         return max(0, min(self.max_count, output_limit - attempt.output_count - 1))
