@@ -220,13 +220,13 @@ def test_no_drafts_are_sent_or_searched_for(monkeypatch, cause):
         assert not cluster.get_draft_counters().draft_count
 
 
-def test_forced_tokens_are_their_own_drafts(monkeypatch):
+def test_forced_tokens_are_their_own_drafts_in_every_lap(monkeypatch):
     monkeypatch.setattr(synthetic, "_sample_token", lambda state, _: Sample(1000 + state.token_index))
-    with CheckedCluster(create_draft_config(0.0)).start() as cluster:
-        cluster.submit_request([1], replace(SAMPLING, forced_token_ids=tuple(range(1000, 1090))))
+    with CheckedCluster(create_draft_config(0.0, row_ms=10.0)).start() as cluster:
+        cluster.submit_request([1], SamplingParams(400, forced_token_ids=tuple(range(1000, 1400))))
         cluster.verify_completion()
         counters = cluster.get_draft_counters()
-        assert (counters.lap_count, counters.draft_count, counters.accepted_count) == (3, 87, 87)
+        assert (counters.lap_count, counters.draft_count, counters.accepted_count) == (13, 386, 386)
 
 
 def test_lower_class_gets_no_drafts_beside_a_higher_one():

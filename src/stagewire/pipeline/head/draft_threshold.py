@@ -33,14 +33,16 @@ class DraftThreshold:
         The largest micro-batch sets the lap time, so those with equally many drafts share the delay that they cause.
         """
         cost, size = self._cost, self._batch_size
-        row_count = size + draft_count + (size - 1) * self.in_flight_count / self._stream_count
+        # The margin also applies to the drafts in the lap time. Otherwise a run of accepted drafts would end itself.
+        in_flight_count = COST_MARGIN * self.in_flight_count
+        row_count = size + COST_MARGIN * draft_count + (size - 1) * in_flight_count / self._stream_count
         round_trip_s, occupancy_s = cost.predict_round_trip(row_count), cost.predict_occupancy(row_count)
         ring_row_s = cost.predict_round_trip(row_count + 1) - round_trip_s
         stage_row_s = cost.predict_occupancy(row_count + 1) - occupancy_s
         row_s = max(stage_row_s, ring_row_s * max(own_share, 1 / self._batch_count))
         # Queues do not count as idle time: they grow when cores are saturated, and drafts would lengthen them (S8).
         unloaded_s = round_trip_s - (cost.ring_time_s - cost.min_ring_time_s)
-        other_s = (self._batch_count - 1) * cost.predict_occupancy(size) + self.in_flight_count * stage_row_s
+        other_s = (self._batch_count - 1) * cost.predict_occupancy(size) + in_flight_count * stage_row_s
         return COST_MARGIN * (1 + accepted_count) * self._stream_count * row_s / max(unloaded_s, occupancy_s + other_s)
 
     def compute_max_count(self, draft_count: float) -> float:
