@@ -32,7 +32,7 @@ from tests.support.http_api import API_KEY, run_proxy
 from tests.support.tiny_models import QWEN_TEMPLATE, QWEN_TOKENS
 
 MODEL_ID, ALIAS = "assistant", "gpt-5.5"  # Codex offers its custom tool only to a model id that it knows.
-SECRET = "secret-4711"
+SECRET, NEXT = "secret-4711", "\0"
 TOKEN_DELAY_S = 0.03
 CONTEXT_TOKENS = 131_072
 
@@ -55,9 +55,21 @@ CONTINUE_MODEL = {"name": "stagewire", "provider": "openai", "model": MODEL_ID, 
 CONTINUE_CONFIG = {"name": "stagewire", "version": "1.0.0", "models": [CONTINUE_MODEL | {"apiKey": API_KEY}]}
 CODEX_COMMAND = ["codex", "exec", "--skip-git-repo-check", "--sandbox", "workspace-write"]
 PATCH = f'*** Begin Patch\n*** Add File: {SECRET}.txt\n+é "quoted"\n*** End Patch\n'
-# The command before the prompt, the files in the home directory, and the model's first answer.
+# The command before the prompt, the files in the home directory, and the model's answers with `NEXT` between them.
 PROGRAMS = {
     "claude": (["claude", "-p"], {}, format_call("Read", file_path="{home}/notes.txt")),
+    "claude-deferred": (
+        ["claude", "-p"],
+        {},
+        NEXT.join(
+            [
+                format_call("ToolSearch", query="select:CronList"),
+                format_call("CronList"),
+                format_call("Agent", description="Greet", prompt="Say hello.", subagent_type="Explore"),
+                format_call("Read", file_path="{home}/notes.txt"),
+            ]
+        ),
+    ),
     "codex": (
         CODEX_COMMAND,
         {".codex/config.toml": format_codex_config(MODEL_ID)},
@@ -88,7 +100,7 @@ PROGRAMS = {
 
 
 class ScriptedBackend(TransformersBackend):
-    """Answers with the text that the prompt has in hexadecimal, or else with the secret in a tool's result."""
+    """Gives the answers that the prompt has in hexadecimal, and then the secret in a tool's result."""
 
     def load_stage(self, stage_index):
         stage = super().load_stage(stage_index)
@@ -99,10 +111,13 @@ class ScriptedBackend(TransformersBackend):
         @functools.lru_cache
         def encode_answer(prompt_ids):
             prompt = encoder.decode(prompt_ids, skip_special_tokens=False)
-            results, script = prompt.partition("<tool_response>")[2], re.search("script=([0-9a-f]+)", prompt)
-            answer = bytes.fromhex(script[1]).decode() if script and "title generator" not in prompt else "Notes"
-            if results:
-                answer = f"The word is {SECRET}." if SECRET in results else f"No secret in {results[:300]!r}"
+            answer, script = "Notes", re.search("script=([0-9a-f]+)", prompt)
+            if script and "title generator" not in prompt:
+                results = str(re.findall("<tool_response>(.*?)</tool_response>", prompt, re.DOTALL))
+                is_right = SECRET in results and not re.search("error|unsupported", results, re.IGNORECASE)
+                ending = f"The word is {SECRET}." if is_right else f"Wrong results: {results[:1000]}"
+                answers = [*bytes.fromhex(script[1]).decode().split(NEXT), ending]
+                answer = answers[min(prompt.count("<|im_start|>assistant", script.end()), len(answers)) - 1]
             reasoning = "" if prompt.endswith("</think>\n\n") else "<think>\nThe task is clear.</think>\n\n"
             return encoder.encode(f"{reasoning}{answer}<|im_end|>").ids
 

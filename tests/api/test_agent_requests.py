@@ -108,10 +108,17 @@ def test_message_options_equal_those_of_a_chat(model, choice, fields):
     assert (request.prompt_ids, request.sampling) == (chat.prompt_ids, chat.sampling)
 
 
-def test_deferred_tool_is_offered_while_the_history_has_loaded_it(model):
+def test_deferred_tool_is_offered_while_the_history_has_loaded_it_and_the_prefix_stays(model):
+    def parse_messages(*messages, tools=()):
+        tools = [{"name": "search", "input_schema": {}}, MESSAGE_READ | {"defer_loading": True}, *tools]
+        request = model.parse_request(endpoint="messages", messages=[QUESTION, *messages], tools=tools)
+        return model.tokenizer.decode_ids(request.prompt_ids), request.presentation.syntax.call_names
+
     def is_offered(*messages, tools=()):
-        tools = [MESSAGE_READ | {"defer_loading": True}, *tools]
-        return "Reads a file" in model.decode_prompt(endpoint="messages", messages=[QUESTION, *messages], tools=tools)
+        prompt, call_names = parse_messages(*messages, tools=tools)
+        assert tools or prompt.startswith(parse_messages()[0].rpartition("<|im_start|>")[0])
+        assert prompt.count("Reads a file") == bool(messages or tools)
+        return "read" in call_names
 
     search = {"role": "assistant", "content": [{"type": "tool_use", "id": "a", "name": "search", "input": {}}]}
     result = {"type": "tool_result", "tool_use_id": "a", "content": [{"type": "tool_reference", "tool_name": "read"}]}
@@ -120,7 +127,7 @@ def test_deferred_tool_is_offered_while_the_history_has_loaded_it(model):
         for kind in ("tool_addition", "tool_removal")
     )
     assert not is_offered() and not is_offered(addition, removal)
-    assert is_offered(search, {"role": "user", "content": [result]}) and is_offered(removal, addition)
+    assert is_offered(search, {"role": "user", "content": [result]}) and is_offered(addition, removal, addition)
     assert is_offered(tools=[{"type": "tool_search_tool_regex_20251119", "name": "tool_search_tool_regex"}])
 
 

@@ -19,6 +19,8 @@ def read_conversation(fields: RequestFields, name: str, created_at: float | None
     if instructions := fields.read_value("instructions"):
         messages.insert(0, ChatMessage("system", instructions))
     tools, tool_choice, _ = read_tools(fields)
+    if deferred_names := fields.list_deferred_tools():  # A template explains calls only if it has a tool.
+        tools = tuple(tool for tool in tools if tool.name not in deferred_names) or tool_choice.tools
     variables = fields.read_value("chat_template_kwargs", {})
     effort = fields.read_value("reasoning_effort") or reasoning.effort
     if effort is None and "enable_thinking" in fields:

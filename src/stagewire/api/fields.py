@@ -205,6 +205,10 @@ class RequestFields:
     def read_history(self, name: str) -> list[field_types.IndexedItem]:
         return list(enumerate(self.read_items(name)))
 
+    def list_deferred_tools(self) -> set[str]:
+        """Return the names of the tools that the history defines where it loads them, so that its prefix stays."""
+        return set()
+
     def check_generation(self) -> None:
         """Refuse a body whose tokens can be counted, but which cannot be answered."""
 

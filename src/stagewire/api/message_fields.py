@@ -1,6 +1,7 @@
 """Presents a body of Anthropic's Messages API as the fields of an OpenAI request, so that one parser reads both."""
 
 import functools
+import json
 from collections.abc import Iterable, Iterator
 from typing import Any, ClassVar
 
@@ -53,6 +54,7 @@ class MessageFields(RequestFields):
     def read_history(self, name: str) -> list[IndexedItem]:
         """Consecutive messages of one role are one turn, in which results precede the text."""
         items: list[IndexedItem] = []
+        self._described_names: set[str] = set()
         texts: list[str] = []
         for index, message in enumerate(self._messages):
             for block in message.list_blocks():
@@ -61,13 +63,26 @@ class MessageFields(RequestFields):
                     raise InvalidRequestError(name, f"`{name}[{index}]` {reason}.")
                 if isinstance(block, types.TextBlock):
                     texts.append(block.text)
-                elif (item := _convert_block(block)) is not None:
-                    items.append((index, item))
+                elif isinstance(block, types.ToolChangeBlock):
+                    texts.append(self._describe_change(block.tool.name, isinstance(block, types.ToolAdditionBlock)))
+                elif isinstance(block, types.ToolResultBlock):
+                    items.append((index, self._convert_result(block)))
+                elif isinstance(block, types.ThinkingBlock):
+                    items.append((index, InputItem("reasoning", content=block.thinking)))
+                elif isinstance(block, types.ToolUseBlock):
+                    text = bytes(block.input).decode()
+                    items.append((index, InputItem("function_call", name=block.name, call_id=block.id, arguments=text)))
             is_turn_end = index + 1 == len(self._messages) or self._messages[index + 1].role != message.role
             if is_turn_end and texts:
                 items.append((index, InputItem("message", role=message.role, content="\n".join(texts))))
                 texts = []
         return items
+
+    def list_deferred_tools(self) -> set[str]:
+        """No tool is deferred if only a hosted search could load it, or if `tool_choice` names it."""
+        if any((tool.type or "").startswith("tool_search_tool") for tool in self._read_sent_value("tools", [])):
+            return set()
+        return {name for name, tool in self._tools.items() if tool.defer_loading} - {self._get_tool_choice().name}
 
     def check_generation(self) -> None:
         if self._messages and self._messages[-1].role == "assistant":
@@ -87,18 +102,34 @@ class MessageFields(RequestFields):
             return system
         return "\n".join(block.text for block in system if not block.text.startswith(_BILLING_HEADER))
 
+    @functools.cached_property
+    def _tools(self) -> dict[str, types.Tool]:
+        return {tool.name or "": tool for tool in self._read_sent_value("tools", []) if not tool.is_hosted}
+
     def _convert_tools(self) -> list[ToolDefinition]:
-        """A deferred tool is offered once the history refers to it, or at once if only a hosted search could do so."""
-        tools: list[types.Tool] = self._read_sent_value("tools", [])
-        has_hosted_search = any((tool.type or "").startswith("tool_search_tool") for tool in tools)
-        is_offered = {tool.name: has_hosted_search or not tool.defer_loading for tool in tools}
-        is_offered.update(_list_tool_changes(self._messages))
-        is_offered[self._get_tool_choice().name] = True
         return [
             ToolDefinition(tool.name, tool.description, tool.input_schema, tool.strict, type="function")
-            for tool in tools
-            if is_offered[tool.name] and not tool.is_hosted
+            for tool in self._read_sent_value("tools", [])
+            if not tool.is_hosted
         ]
+
+    def _describe_change(self, name: str, is_added: bool) -> str:
+        if not is_added or (tool := self._tools.get(name)) is None:
+            return f"The tool {name} is not available."
+        if name in self._described_names:  # A body could otherwise expand to gigabytes.
+            return f"The tool {name} is available."
+        self._described_names.add(name)
+        definition = {"name": name, "description": tool.description or "", "parameters": tool.input_schema}
+        return f"This tool is now available: {json.dumps(definition, ensure_ascii=False)}"
+
+    def _convert_result(self, block: types.ToolResultBlock) -> InputItem:
+        parts = [types.TextBlock(block.content)] if isinstance(block.content, str) else block.content or []
+        text = "\n".join(
+            part.text if isinstance(part, types.TextBlock) else self._describe_change(part.tool_name, True)
+            for part in parts
+        )
+        prefix = "Error: " if block.is_error else ""  # No chat template has a flag for a failed call.
+        return InputItem("function_call_output", call_id=block.tool_use_id, output=prefix + text)
 
     def _get_tool_choice(self) -> types.ToolChoice:
         choice: types.ToolChoice = self._read_sent_value("tool_choice", types.ToolChoice("auto"))
@@ -107,7 +138,11 @@ class MessageFields(RequestFields):
     def _convert_tool_choice(self) -> str | ToolSelection:
         if (choice := self._get_tool_choice()).type == "tool":
             return ToolSelection(type="function", name=choice.name)
-        return "required" if choice.type == "any" else choice.type
+        if choice.type == "none":
+            return choice.type
+        changes = dict.fromkeys(self.list_deferred_tools(), False) | dict(_list_tool_changes(self._messages))
+        allowed = [ToolDefinition(name, type="function") for name in self._tools if changes.get(name, True)]
+        return ToolSelection("required" if choice.type == "any" else "auto", allowed, type="allowed_tools")
 
     def _convert_effort(self) -> str:
         """Without `thinking`, programs expect the answer in the first block."""
@@ -138,24 +173,8 @@ def read_fields(body: bytes, endpoint: Endpoint | None) -> RequestFields:
     return MessageFields(body) if endpoint == "messages" else RequestFields(body)
 
 
-def _convert_block(block: types.Block) -> InputItem | None:
-    if isinstance(block, types.ThinkingBlock):
-        return InputItem("reasoning", content=block.thinking)
-    if isinstance(block, types.ToolUseBlock):
-        return InputItem("function_call", name=block.name, call_id=block.id, arguments=bytes(block.input).decode())
-    if not isinstance(block, types.ToolResultBlock):
-        return None
-    text = block.content if isinstance(block.content, str) else "\n".join(map(_describe_part, block.content or ()))
-    # No chat template has a flag for a failed call.
-    return InputItem("function_call_output", call_id=block.tool_use_id, output="Error: " * bool(block.is_error) + text)
-
-
-def _describe_part(part: types.TextBlock | types.ToolReferenceBlock) -> str:
-    return part.text if isinstance(part, types.TextBlock) else f"The tool {part.tool_name} is now available."
-
-
 def _list_tool_changes(messages: Iterable[types.Message]) -> Iterator[tuple[str, bool]]:
-    """Yield the name of each tool that the history loads or removes, and whether it is offered from then on."""
+    """Yield the name of each tool that the history loads or removes, and whether the model may call it from then on."""
     for block in (block for message in messages for block in message.list_blocks()):
         if isinstance(block, types.ToolChangeBlock):
             yield block.tool.name, isinstance(block, types.ToolAdditionBlock)
