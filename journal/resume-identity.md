@@ -30,3 +30,9 @@ only if no request has that id.
 With one stage stopped, the old model's restart and the first step of its replacement look the same. Preferring the model
 that has nodes would fail the prompts of the second case. The prompt therefore waits up to 10 s, unaccepted, for the stage to
 return with either model.
+
+# A digest of another request
+
+A resume with a signed digest, but another body, API key or idempotency key, was looked up under an id that nobody had. It
+got a retryable 503 that asked for the digest. The signature proves the mismatch, so it now gets 400 `digest_mismatch`, on
+which the proxy and the Python client resume by the request's id.

@@ -50,7 +50,7 @@ async def test_rebuilt_request_equals_the_original_but_for_its_provisional_end(a
     assert payloads[-1].get("response", payloads[-1])["provisional"] is True
 
 
-@pytest.mark.parametrize("change", ["content", "origin", "garbage", "unsigned", "body", "api_key", "cluster_key"])
+@pytest.mark.parametrize("change", ["content", "origin", "garbage", "unsigned", "cluster_key"])
 async def test_digest_that_was_not_issued_for_the_request_needs_a_majority(api, change):
     digest, _, origin = (await send_prompt(api)).headers["X-Request-Digest"].partition(".")
     header = {
@@ -59,15 +59,25 @@ async def test_digest_that_was_not_issued_for_the_request_needs_a_majority(api, 
         "garbage": "é.é=",
         "unsigned": digest,
     }.get(change, f"{digest}.{origin}")
-    headers = {"X-Request-Digest": header} | (
-        {"Authorization": f"Bearer {OTHER_API_KEY}"} if change == "api_key" else {}
-    )
     if change == "cluster_key":
         api.service.cluster_keys = ClusterKeys((b"second",))
     api.service.has_majority = False
-    response = await send_prompt(api, headers=headers, **({"prompt": "Ho"} if change == "body" else {}))
+    response = await send_prompt(api, headers={"X-Request-Digest": header})
     assert (response.status, (await response.json())["error"]["code"]) == (503, "insufficient_entry_nodes")
     assert api.service.submissions.qsize() == 1 and response.headers["X-Request-May-Exist"] == "true"
+
+
+@pytest.mark.parametrize("has_majority", [False, True])
+@pytest.mark.parametrize(
+    ("headers", "fields"),
+    [({}, {"prompt": "Ho"}), ({"Authorization": f"Bearer {OTHER_API_KEY}"}, {}), ({"Idempotency-Key": "other"}, {})],
+)
+async def test_digest_of_another_request_is_refused(api, has_majority, headers, fields):
+    digest = (await send_prompt(api)).headers["X-Request-Digest"]
+    api.service.has_majority = has_majority
+    response = await send_prompt(api, headers={"X-Request-Digest": digest, **headers}, **fields)
+    assert (response.status, (await response.json())["error"]["code"]) == (400, "digest_mismatch")
+    assert api.service.submissions.qsize() == 1
 
 
 async def test_digest_outlasts_a_step_of_the_key_rotation(api):

@@ -187,8 +187,14 @@ class GenerationRoutes:
             fields = await _run_for_body(body, functools.partial(RequestFields, body))
         is_streaming, is_background = fields.read_value("stream", False), fields.read_value("background", False)
         digest, origin = self._digest_codec.decode_header(request.headers.get(DIGEST_HEADER))
-        if digest is None or origin is None or parse_request_id(origin.request_id)[0] != key:
+        if digest is None or origin is None:
             return _Submission(key, is_streaming, is_background, None)
+        if parse_request_id(origin.request_id)[0] != key:
+            message = (
+                f"`{DIGEST_HEADER}` belongs to another request. Repeat its route, API key, `Idempotency-Key` and body "
+                "bytes, or use GET /v1/requests/{id}/stream."
+            )
+            raise InvalidRequestError(DIGEST_HEADER, message, "digest_mismatch")
         rebuild_record = functools.partial(self._rebuild_record, source, origin, digest)
         tokens = self._resume_codec.decode_state(resume_state, origin.request_id, digest)
         return _Submission(origin.request_id, is_streaming, is_background, None, rebuild_record, None, tokens)
