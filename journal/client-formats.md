@@ -35,6 +35,8 @@ The tokenizer dominates a first turn in every format, so the conversion was not 
 - **It starts compaction only on the words "prompt is too long: N tokens > M".** The one context error has that sentence
   beside OpenAI's.
 - **A hosted `mcp` tool has an `authorization`.** A response echoes its tools from the request log, so hosted ones are not stored.
+- **Both offer a tool that returns images.** One call of it would have put an image in the history, and a 400 in every
+  later turn. An image in a result therefore becomes a sentence for the model. A user's own image still gets 400.
 
 ## Deferred tools
 

@@ -10,7 +10,17 @@ log-likelihood task could check a deployment's accuracy.
 
 A forced token is a draft that is always right, so the first stage sends up to 31 in a lap.
 
-SCORING_TABLE
+A prompt of 1,000 random tokens on SmolLM2-135M, 2 stages on 3 cores, three alternating runs on a loaded host:
+
+| Way | Seconds |
+|---|---|
+| A plain prefill, which scores nothing | 1.2, 1.0, 1.3 |
+| Forced tokens without drafts | 12.0, 15.5, 12.8 |
+| Forced tokens as drafts | 2.1, 3.7, 2.2 |
+
+At first the threshold for drafts rose above 1 after long accepted runs, and a fifth of the tokens went in laps of their
+own (3.9 to 9.9 s). The rest of the gap to a prefill was not profiled. A prefill computes no logits for these positions,
+and keeps both stages busy, while a lone stream's lap uses one at a time.
 
 The logprobs were bit-identical with and without drafts, and the last equalled that of a plain request.
 

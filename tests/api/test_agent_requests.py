@@ -11,6 +11,7 @@ from openai.lib.streaming.responses import ResponseStreamState
 from openai.types.responses import Response, ResponseStreamEvent
 
 from stagewire.api.errors import ApiError
+from stagewire.api.field_types import OMITTED_MEDIA_TEXT
 from stagewire.api.formats.custom_input import CustomInputReader
 from stagewire.config import Config, ModelConfig
 from tests.support.answers import answer_request, build_result, check_resumes, render_events
@@ -206,6 +207,17 @@ def test_tool_that_cannot_be_offered_as_required_is_refused(model, name, fields)
     with pytest.raises(ApiError) as raised:
         model.parse_request(input="Hello", **fields)
     assert (raised.value.status, raised.value.parameter) == (400, name)
+
+
+def test_model_is_told_of_an_image_in_a_result(model):
+    use = {"type": "tool_use", "id": "a", "name": "read", "input": {}}
+    result = {"type": "tool_result", "tool_use_id": "a", "content": [create_text("A"), {"type": "image", "source": {}}]}
+    messages = [QUESTION, {"role": "assistant", "content": [use]}, {"role": "user", "content": [result]}]
+    prompt = model.decode_prompt(endpoint="messages", messages=messages, thinking={"type": "adaptive"})
+    call = {"type": "function_call", "call_id": "a", "name": "read", "arguments": "{}"}
+    parts = [{"type": "input_text", "text": "A"}, {"type": "input_image", "image_url": "data:,"}]
+    output = {"type": "function_call_output", "call_id": "a", "output": parts}
+    assert f"A\n{OMITTED_MEDIA_TEXT}" in prompt == model.decode_prompt(input=[QUESTION, call, output])
 
 
 @settings(max_examples=200, derandomize=True)

@@ -8,6 +8,8 @@ from msgspec import UNSET, Meta, UnsetType
 
 from stagewire.model.chat import JsonObject, ResponseSchema
 
+OMITTED_MEDIA_TEXT = "[An image or a file is omitted here, because you can read only text.]"
+
 ToolName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/-]{1,128}\Z")]  # Nothing that JSON would escape.
 _ToolType = Annotated[str, Meta(max_length=64)]
 CallId = Annotated[str, Meta(max_length=512)]
@@ -39,6 +41,19 @@ class ContentPart(msgspec.Struct):
     def __post_init__(self) -> None:
         if getattr(self, name := "refusal" if self.type == "refusal" else "text") is None:
             raise ValueError(f"Object missing required field `{name}`")
+
+
+class ResultPart(msgspec.Struct):
+    """The model has asked for this result, so it is told of an image. A 400 would recur in every later turn."""
+
+    type: Literal["text", "input_text", "output_text", "input_image", "input_file"]
+    text: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.type in ("input_image", "input_file"):
+            self.text = OMITTED_MEDIA_TEXT
+        elif self.text is None:
+            raise ValueError("Object missing required field `text`")
 
 
 class FunctionCall(msgspec.Struct):
@@ -77,7 +92,7 @@ class InputItem(msgspec.Struct):
     tool_call_id: CallId | None = None
     call_id: CallId | None = None
     arguments: str | None = None
-    output: str | list[ContentPart] | None = None
+    output: str | list[ResultPart] | None = None
     namespace: str | None = None
     input: str | None = None  # Of a custom tool's call.
 

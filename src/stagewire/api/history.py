@@ -70,7 +70,8 @@ def _is_assistant_item(item: InputItem) -> bool:
 
 def _convert_result(item: InputItem) -> ChatMessage | None:
     if item.type in ("function_call_output", "custom_tool_call_output"):
-        return ChatMessage("tool", _join_parts(item.output), tool_call_id=item.call_id or "")
+        text = "\n".join(part.text or "" for part in item.output) if isinstance(item.output, list) else item.output
+        return ChatMessage("tool", text or "", tool_call_id=item.call_id or "")
     if item.role not in ("tool", "function"):
         return None
     call_id = item.tool_call_id if item.role == "tool" else item.name

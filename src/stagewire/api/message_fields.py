@@ -7,7 +7,14 @@ from typing import Any, ClassVar
 
 from stagewire.api import message_types as types
 from stagewire.api.errors import InvalidRequestError
-from stagewire.api.field_types import IndexedItem, InputItem, ResponseFormat, ToolDefinition, ToolSelection
+from stagewire.api.field_types import (
+    OMITTED_MEDIA_TEXT,
+    IndexedItem,
+    InputItem,
+    ResponseFormat,
+    ToolDefinition,
+    ToolSelection,
+)
 from stagewire.api.fields import FIELD_TYPES, Endpoint, FieldTable, RequestFields, create_list_type
 
 _SHARED_FIELDS = (
@@ -122,12 +129,14 @@ class MessageFields(RequestFields):
         definition = {"name": name, "description": tool.description or "", "parameters": tool.input_schema}
         return f"This tool is now available: {json.dumps(definition, ensure_ascii=False)}"
 
+    def _describe_part(self, part: types.ResultBlock) -> str:
+        if isinstance(part, types.ToolReferenceBlock):
+            return self._describe_change(part.tool_name, True)
+        return part.text if isinstance(part, types.TextBlock) else OMITTED_MEDIA_TEXT
+
     def _convert_result(self, block: types.ToolResultBlock) -> InputItem:
-        parts = [types.TextBlock(block.content)] if isinstance(block.content, str) else block.content or []
-        text = "\n".join(
-            part.text if isinstance(part, types.TextBlock) else self._describe_change(part.tool_name, True)
-            for part in parts
-        )
+        content = block.content or ""
+        text = content if isinstance(content, str) else "\n".join(map(self._describe_part, content))
         prefix = "Error: " if block.is_error else ""  # No chat template has a flag for a failed call.
         return InputItem("function_call_output", call_id=block.tool_use_id, output=prefix + text)
 

@@ -35,9 +35,20 @@ class ToolReferenceBlock(msgspec.Struct, tag="tool_reference"):
     tool_name: ToolName
 
 
+class ImageBlock(msgspec.Struct, tag="image"):
+    """It is accepted only in a result, like an image in a `ResultPart`."""
+
+
+class DocumentBlock(ImageBlock, tag="document"):
+    pass
+
+
+ResultBlock = TextBlock | ToolReferenceBlock | ImageBlock | DocumentBlock
+
+
 class ToolResultBlock(msgspec.Struct, tag="tool_result"):
     tool_use_id: CallId
-    content: str | list[TextBlock | ToolReferenceBlock] | None = None
+    content: str | list[ResultBlock] | None = None
     is_error: bool | None = None
 
 
