@@ -16,3 +16,11 @@
 - **What remains:** With room for one of N streams whose replay takes R, each pause includes N replays, so no schedule is in
   time if N x R exceeds 30 s. That is so in `test_streams_beyond_the_kv_capacity_resume_in_time` (expected to fail), where R
   grows from 14 to 18 s. Only the longest wait is considered, so three or more streams can also be late below that bound.
+
+## Many streams took turns with no margin
+
+- **Symptom:** One of two full pipelines was lost, and streams paused for 29.5 s.
+- **Cause:** After 10 s, all waiting streams took their turns together. The last then waited for all the others' replays.
+- **Fix:** A stream yields only when the other's replay can start, and the turns begin once the wait plus all waiting replays
+  exceeds 20 s. In `tests/pipeline/test_kv_turns.py`, the longest pause fell from 24.4 to 16.0 s.
+- **Cost:** More turns: 77 instead of 55, and the last stream finished after 119 s instead of 102.

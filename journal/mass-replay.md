@@ -134,3 +134,48 @@ The test's eight cases take 14.3 to 24.0 s, which is 1.3 to 3.8 s above their bo
 - The second round has not been repeated on real machines. Before it, with 72 stages in network namespaces of one machine
   (`stagewire chaos --pipelines 9 --entries 6 --placement free --faults random-partition --fault-duration 60 --seed 7702`),
   172 interrupted streams resumed within 20.9 s.
+
+## A third round: what 480 machines showed
+
+The simulator's 12 pipelines had given 4.1 s for the larger side, and 480 machines gave 11 s. Their event logs showed why.
+
+| Seconds after the cut | Larger side | Smaller side |
+|---|---|---|
+| 0 to 0.5 | The cut spreads. Hedges go to pipelines that fail a moment later. | The same |
+| 1.0 to 1.9 | Suspicions. One pipeline of 60 has survived, and gets nearly all 700 streams. | Suspicions |
+| 2.4 to 4.4 | Deaths until 3.4, and 40 pipelines from 3.0 to 4.9 | Deaths until 4.4 |
+| 5 to 8 | Streams leave the survivor. The planner starts to drain pipelines for their link rates. | The first pipeline gets all 300 streams, seems silent, and is hedged. |
+| 8 to 22 | | Replays, of which some move every 0.3 s. |
+
+Twelve pipelines rarely leave a survivor, and the simulated cut was instant. `--intact 1 --cut-duration 0.5` reproduces both.
+
+| Cause | Rule |
+|---|---|
+| All streams open on the first pipeline that works. | While most pipelines are missing, a new one takes its stream limit and a survivor four times that. Each entry node counts its unreported attempts once for every node. |
+| A stream whose hedges were lost with two pipelines waited 4 s, as if it had crashed them. That was the tail of 7 s. | A loss is no evidence while two pipelines lose several members each. A request ends one process. |
+| A silent pipeline with a live first stage kept its streams until its lease timeout. Their hedges could not move. | A dead member ends its attempts. Its view stays silent, which avoids the earlier failure of making it unready. |
+| An input moved for a quarter of its own time, about 0.1 s, on estimates of 10 s. It overtook others, which then moved too. | The gain must be a quarter of the whole estimate. The threshold shrinks with the queue, so the end stays balanced. |
+| The planner drained pipelines in the middle of the replays. | It waits until no replay has been late for 5 s, for at most 30 s. |
+| Relays on the other side sent no nacks, which multiplied the timeouts of the port checks. | Only a node's own stalls stretch the check of a port that three nodes have reported. |
+| A client tried the lost entry nodes one after another, for a second each, and resumed after 2.6 to 3.3 s. | A node whose probe is overdue comes last. |
+
+48 pipelines of 5 stages, 720 streams and 9 entry nodes. Both versions start from one warmed state, with one seed for each row:
+
+`python -m benchmarks.mass_faults random-cut --pipelines 48 --stages 5 --kv-bytes 16 --link-rate 2000 --prefill-delay-ms 0.05 --warmup 11 --intact 1 --cut-duration 0.5 --client-detection 2.5`
+
+| | Before | After |
+|---|---|---|
+| Larger side: moves; gap p50, longest (s) | 928; 2.8, 7.2 | 443; 2.6, 7.1, without the rule for crashes |
+| Smaller side: moves; gap p50, longest (s); all deaths declared (s) | 245; 3.2, 7.3; 5.1 | 117; 4.2, 7.3; 3.7 |
+| Smaller side, with the links reduced to 500 at the cut: moves; most of one stream; gap p50, longest (s) | 328; 6; 4.6, 20.5 | 275; 3; 3.9, 19.9 |
+| `tests/pipeline/test_regrouping.py` with a survivor: longest gap (s); most streams on one pipeline | 6.9; 80 | 2.8; 48 |
+
+The rules were not measured one by one, because a run takes 3 to 5 CPU minutes. In the first row, every gap over 3 s belonged to a
+stream that was suspended as a possible crash. The smaller side's median rose in the second row: its cheap streams now wait for the
+later pipelines instead of crowding the first. In the third row, nine in ten moves happen within 2.5 s of the regrouping, when the replays' lengths
+become known. About 70 streams then replay, at 300 positions/s beside the tokens, so the links bound it.
+
+- **Wrong guess:** that the moves lengthened the pauses. Halving them changed no longest gap. The crash rule and the herd did.
+- **Rejected: holding every replay on its entry node until a pipeline is free.** Admission would not see that backlog, and a replay's
+  length is unknown until it is opened.
+- **Rejected: a shorter verification of deaths.** It would gain 0.5 s of 3, and regroup the cluster after any network pause of 2 s.
