@@ -170,12 +170,12 @@ Twelve pipelines rarely leave a survivor, and the simulated cut was instant. `--
 | Smaller side, with the links reduced to 500 at the cut: moves; most of one stream; gap p50, longest (s) | 328; 6; 4.6, 20.5 | 275; 3; 3.9, 19.9 |
 | `tests/pipeline/test_regrouping.py` with a survivor: longest gap (s); most streams on one pipeline | 6.9; 80 | 2.8; 48 |
 
-The rules were not measured one by one, because a run takes 3 to 5 CPU minutes. In the first row, every gap over 3 s belonged to a
-stream that was suspended as a possible crash. The smaller side's median rose in the second row: its cheap streams now wait for the
-later pipelines instead of crowding the first. In the third row, nine in ten moves happen within 2.5 s of the regrouping, when the replays' lengths
+The rules were not measured one by one, because a run takes 3 to 5 CPU minutes. In the first row, the gaps of 7 s ended 4 s after
+a second loss, which is the suspension of a possible crash. The smaller side's median rose in the second row: its cheap streams now wait for the
+later pipelines instead of crowding the first. In the third row, nine in ten moves happen within 3 s of the regrouping, when the replays' lengths
 become known. About 70 streams then replay, at 300 positions/s beside the tokens, so the links bound it.
 
-- **Wrong guess:** that the moves lengthened the pauses. Halving them changed no longest gap. The crash rule and the herd did.
+- **Wrong guess:** that the moves lengthened the pauses. Halving them changed no longest gap. The crash rule did, and on machines the herd.
 - **Rejected: holding every replay on its entry node until a pipeline is free.** Admission would not see that backlog, and a replay's
   length is unknown until it is opened.
 - **Rejected: a shorter verification of deaths.** It would gain 0.5 s of 3, and regroup the cluster after any network pause of 2 s.

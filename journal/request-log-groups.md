@@ -156,8 +156,8 @@ at the end. The first replacement took 4.7 s to start, and the next kill came 1.
 The others had then lost two of three disks, which needs `forget`. Release 0.4.3 passes there, because one disk may answer. A
 shorter repair would narrow this window, and five entry nodes close it.
 
-That verdict is `untested`, and no promise is broken. The schedule counted its 5 s for the repair from the replacement's spawn, so a slow
-start used them up. With the second disk destroyed on purpose as the first replacement started, 256 of 378 accepted requests got 503. After
+That verdict is `untested`, and no promise is broken. The schedule counts its 5 s for the repair from the replacement's spawn, so a slow
+start uses them up. With the second disk destroyed on purpose as the first replacement started, 256 of 378 accepted requests got 503. After
 `forget`, all 378 had their streamed outcome and text.
 
 ## What the repair waited for
