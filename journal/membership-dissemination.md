@@ -10,7 +10,7 @@ late by seconds. Piggybacking on one probe per second is too slow.
 
 - A node forwards each new rumour once, to the 8 peers that most recently exchanged a probe with it. Those paths are in
   use and known to work, and they cost no extra traffic. The cost of a rumour per node does not depend on N.
-- The first batch leaves at once, then at most 2 batches per 100 ms. The queue keeps one rumour per member, and 256
+- The first batch leaves at once, then at most 4 batches per 100 ms. The queue keeps one rumour per member, and 256
   besides the node's own. No gossip timer runs at rest, so a node wakes 3 times a second.
 - An accusation carries no record, and applies only to the same incarnation. It cannot attach old claims to a new one.
 - Every ack carries a 64-bit digest of the live members, which is updated in O(1). Two mismatches in a row start an
@@ -78,10 +78,23 @@ rotations, a departure missed its 0.5 s limit at 24 nodes in 9 of 10 seeds. Each
 
 These are estimates from the figures above.
 
-1. **The rate of change.** Gossip carries about 150 records/s for the whole cluster. Above that, anti-entropy takes
+1. **The rate of change.** With 2 batches in an interval, gossip carried about 150 records/s for the whole cluster. Above that, anti-entropy takes
    over, and each exchange sends whole buckets, so a cold start or a healed partition costs O(N) per node and exchange.
    The fix is to exchange `(node id, incarnation)` lists before records, under a digest tree that grows with N.
 2. **The seeds.** Each join costs a seed a TLS handshake and a full table, about 0.7 MB at 5,000 nodes. A seed could
    answer with the address of a random member instead.
 3. **Full views.** Every node holds every record and runs a timer for every suspect. A stage needs only its pipeline,
    its standbys and the entry nodes, so the last step is partial views, with full ones on entry nodes only.
+
+## The batch rate bounded a partition's detection
+
+Each suspect takes three rumours with reporters and one of its death. Seconds until the median node had declared 99% of the
+deaths, when 495 simulated nodes lost 330 or 165 at once, with one seed:
+
+| Batches per 100 ms | 165 remain | 330 remain |
+|---|---|---|
+| 2 | 4.5 | 3.3 |
+| **4** | 3.9 | 3.1 |
+| 8, and a queue of 1,024 | 3.8 | |
+
+A node of the 330 sent about 700 datagrams at both rates. The other figures of this file are for 2 batches.

@@ -38,7 +38,7 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     gossip_interval_s: float = 0.1
     gossip_fanout: int = 8
-    max_gossip_batches_per_interval: int = 2
+    max_gossip_batches_per_interval: int = 4
     max_queued_update_count: int = 256
 
     join_timeout_s: float = 2.0
