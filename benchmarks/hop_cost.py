@@ -23,35 +23,35 @@ from trial import parse_source
 
 from stagewire.config import EntryConfig, ModelConfig
 from stagewire.launcher.local_cluster import LocalCluster
-from stagewire.testing.workloads import DECODE_PROMPT_TOKENS, TEMPLATE_TOKENS, generate_words
+from stagewire.testing.workloads import STREAMS_PER_PIPELINE, TEMPLATE_TOKENS, generate_words
 
 CHAT_PROMPT_TOKENS, CHAT_OUTPUT_TOKENS = 1167, 250  # The means of the `chat` workload.
+SHORT_PROMPT_TOKENS = TEMPLATE_TOKENS + 1  # Starts a stream, as if an earlier round had sent its prompt.
 
 
 class Case(NamedTuple):
     delay_factor: float
-    client_count: int  # For each pipeline.
-    output_tokens: int  # Of each client in one round.
+    output_tokens: int  # For each pipeline in one round.
     prompt_count: int  # Of `CHAT_PROMPT_TOKENS`, for each pipeline in one round.
 
 
 CASES = {
-    "chat": Case(1, 15, 50, 15 * 50 // CHAT_OUTPUT_TOKENS),
-    "decode": Case(1, 15, 100, 0),
-    "decode-no-delay": Case(0, 15, 400, 0),
-    "prefill": Case(1, 1, 0, 10),
+    "chat": Case(1, 3 * CHAT_OUTPUT_TOKENS, 3),
+    "decode": Case(1, 750, 0),
+    "decode-no-delay": Case(0, 2500, 0),
+    "prefill": Case(1, 0, 10),
 }
 
 
-def plan_clients(case, pipeline_count):
+def plan_clients(case, pipeline_count, client_count):
     """Return each client's (prompt tokens, output tokens). The long prompts are spread evenly over the round."""
-    prompt_count = case.prompt_count * pipeline_count
+    prompt_count, output_tokens = case.prompt_count * pipeline_count, case.output_tokens // client_count
     if not case.output_tokens:
         return [[(CHAT_PROMPT_TOKENS, 1)] * case.prompt_count] * pipeline_count
-    plans = [[(DECODE_PROMPT_TOKENS, case.output_tokens)] for _ in range(case.client_count * pipeline_count)]
+    plans = [[(SHORT_PROMPT_TOKENS, output_tokens)] for _ in range(client_count * pipeline_count)]
     for index in range(prompt_count):
-        first_count = max(1, case.output_tokens * (2 * index + 1) // (2 * prompt_count + 1))
-        plans[index] = [(DECODE_PROMPT_TOKENS, first_count), (CHAT_PROMPT_TOKENS, case.output_tokens - first_count)]
+        first_count = max(1, output_tokens * (2 * index + 1) // (2 * prompt_count + 1))
+        plans[index] = [(SHORT_PROMPT_TOKENS, first_count), (CHAT_PROMPT_TOKENS, output_tokens - first_count)]
     return plans
 
 
@@ -135,8 +135,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--in-turn", action="store_true", help="load one cluster at a time")
     parser.add_argument("--pipelines", type=int, default=1)
-    parser.add_argument("--stages", type=int, default=8)
-    parser.add_argument("--clients", type=int, help="for each pipeline")
+    parser.add_argument("--stages", type=int, default=8, help="fewer need fewer cores, and get fewer streams")
     options = parser.parse_args()
     if len(delay_factors := {CASES[name].delay_factor for name in options.cases}) > 1:
         parser.error("the cases of one run share their clusters, so they must have the same delays")
@@ -150,14 +149,14 @@ def main():
             for source in options.source
         }
         for name in options.cases:
-            case = CASES[name]._replace(client_count=options.clients or CASES[name].client_count)
-            plans, results = plan_clients(case, options.pipelines), {source: [] for source in clusters}
+            case, client_count = CASES[name], round(STREAMS_PER_PIPELINE * options.stages / ModelConfig().stage_count)
+            plans, results = plan_clients(case, options.pipelines, client_count), {source: [] for source in clusters}
             for round_index in range(1 + options.rounds):  # The first round is the warm-up.
                 figures = asyncio.run(measure_clusters(clusters, plans, f"{name}/{round_index}", options.in_turn))
                 for source in figures if round_index else ():
                     results[source].append(figures[source])
                 if round_index and options.in_turn and not case.delay_factor:
-                    results.setdefault("floor_ring.py", []).append({"tokens_per_s": run_floor_ring(case.client_count)})
+                    results.setdefault("floor_ring.py", []).append({"tokens_per_s": run_floor_ring(client_count)})
             print(f"== {name}")
             print_results(results)
 
