@@ -313,6 +313,7 @@ class Worker:
                 if work.position_count:
                     sample_s = (self._clock.now() - released_at) / work.position_count
                     self._queue.sending_s = average_overhead(self._queue.sending_s, sample_s)
+            work.payload = None  # The next frame reuses its buffer, which is in the CPU's cache now.
             if work.updates:
                 for update in work.updates:
                     if not update.sequence.is_closed:
