@@ -92,21 +92,32 @@ async def run_turn(session: aiohttp.ClientSession, prompts: list[str], **fields:
     return await asyncio.gather(*(stream_answer(session, body) for body in bodies))
 
 
-async def measure_workload(sessions: dict[str, aiohttp.ClientSession], workload: Workload, **fields: object) -> dict:
+def check_texts(variants: tuple[tuple[str, int], ...]) -> None:
+    """Each variant has a text and its `max_tokens`. A lower limit may cut the text, and its last character."""
+    full_text, max_tokens = max(variants, key=lambda variant: variant[1])
+    for text, limit in variants:
+        if not (text == full_text or (limit < max_tokens and full_text.startswith(text[:-1]))):
+            raise RuntimeError(f"the servers gave different texts: {text!r} and {full_text!r}")
+
+
+async def measure_workload(
+    sessions: dict[str, aiohttp.ClientSession], workload: Workload, options: argparse.Namespace, **fields: object
+) -> dict:
     token_counts, decode_s, first_token_s = defaultdict(int), defaultdict(float), defaultdict(float)
     for prompts in workload.turns:
-        texts = set()
+        texts = []
         for name, session in sessions.items():
+            max_tokens = (name == "old" and options.old_max_tokens) or options.max_tokens
             started_at = time.perf_counter()
-            answers = await run_turn(session, prompts, **fields)
+            answers = await run_turn(session, prompts, max_tokens=max_tokens, **fields)
             first_token_at = min(answer.first_token_at for answer in answers)
             token_counts[name] += sum(answer.token_count - 1 for answer in answers)
             decode_s[name] += max(answer.ended_at for answer in answers) - first_token_at
             first_token_s[name] += (first_token_at - started_at) / len(workload.turns)
             if name in STAGEWIRE_SERVERS:
-                texts.add(tuple(answer.text for answer in answers))
-        if len(texts) > 1:
-            raise RuntimeError(f"the servers gave different texts: {texts}")
+                texts.append([(answer.text, max_tokens) for answer in answers])
+        for variants in zip(*texts, strict=True):
+            check_texts(variants)
     rates = {name: token_counts[name] / decode_s[name] for name in sessions}
     return {
         "tokens_per_s": {name: round(rate, 1) for name, rate in rates.items()},
@@ -127,8 +138,9 @@ async def measure_servers(options: argparse.Namespace, urls: dict[str, str]) -> 
             for name in options.workloads:
                 workload = WORKLOADS[name]
                 for temperature in [workload.temperature] if workload.temperature else options.temperatures:
-                    fields = {"max_tokens": options.max_tokens, "temperature": temperature, "seed": run_index}
-                    result = await measure_workload(sessions, workload, **fields)
+                    result = await measure_workload(
+                        sessions, workload, options, temperature=temperature, seed=run_index
+                    )
                     print_result({"workload": name, "temperature": temperature, **result, "load": os.getloadavg()[0]})
 
 
@@ -182,6 +194,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--max-tokens", type=int, default=160)
     parser.add_argument("--run-count", type=int, default=3)
     parser.add_argument("--old-source", type=Path, help="For `old`: the src directory of a release.")
+    parser.add_argument("--old-max-tokens", type=int, help="Shortens `old`, whose rate does not depend on the text.")
     parser.add_argument("--llama-cpp", type=Path)
     parser.add_argument("--llama-cpp-draft", type=Path)
     parser.add_argument("--llama-draft-options", default="", help="Further options of llama-server, in one string.")
