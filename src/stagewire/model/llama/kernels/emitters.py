@@ -100,6 +100,6 @@ def offset_bytes(builder: Any, pointer: Any, byte_count: int) -> Any:
     return builder.gep(builder.bitcast(pointer, I8.as_pointer()), [I32(byte_count)])
 
 
-def emit_prefetch(builder: Any, address: Any) -> None:
-    """Into the second-level cache, which has more requests in flight than the first."""
-    call_llvm(builder, "prefetch.p0", ir.VoidType(), address, I32(0), I32(2), I32(1))
+def emit_prefetch(builder: Any, address: Any, cache_level: int = 2) -> None:
+    """The second-level cache has more requests in flight than the first."""
+    call_llvm(builder, "prefetch.p0", ir.VoidType(), address, I32(0), I32(4 - cache_level), I32(1))

@@ -26,12 +26,14 @@ from stagewire.model.llama.kernels.intrinsics import (
     load_vector,
     multiply_add,
     prefetch_elements,
+    prefetch_to_first_level,
     reinterpret_bits,
     store_tile,
 )
 from stagewire.model.llama.kernels.layouts import GROUP_SIZE
 from stagewire.model.llama.kernels.matmul import (
     PREFETCH_BYTES,
+    TILE_ROWS,
     Multiplication,
     Prefetcher,
     locate_prefetch,
@@ -43,7 +45,12 @@ from stagewire.model.llama.kernels.rows import ROUNDING_OFFSET
 
 Layout = Any  # A `BlockLayout`, which `codes.LayoutType` extends.
 
-_MIN_AMX_ROWS = 5  # With fewer rows, the vector instructions keep up with the memory.
+_MIN_AMX_ROWS = TILE_ROWS + 1  # One tile of vector instructions keeps up with the memory.
+# While a load waits for the second-level cache, no further prefetch starts, so arithmetic would add to the memory's
+# time. Narrower panels are bound by their arithmetic anyway.
+_FILLS_FIRST_LEVEL = PANEL_LANES == 64
+_FIRST_LEVEL_BYTES = PREFETCH_BYTES // 4
+_TILE_INPUT_BYTES = TILE_ROWS * GROUP_SIZE
 _BAND_ROWS = 2 * AMX_ROWS  # They share the unpacking of a group, and their sums stay in the first-level cache.
 _INTEGERS_OFFSET = _BAND_ROWS * PANEL_LANES  # A thread's scratch has the sums, one tile's integers and the operands.
 _OPERANDS_OFFSET = _INTEGERS_OFFSET + AMX_ROWS * PANEL_LANES
@@ -98,8 +105,17 @@ def _sum_products(
         integers = load_column(quantized.initial_sums + index, 1, sums)
         prefetch_elements(locate_prefetch(prefetcher, offset), layout.group_header_bytes)
         offset += layout.group_header_bytes
+        if _FILLS_FIRST_LEVEL:
+            later_index = index + 2 * quantized.row_capacity
+            prefetch_to_first_level(
+                quantized.integers + later_index * layout.group_size * input_bytes, _TILE_INPUT_BYTES
+            )
+            prefetch_to_first_level(quantized.scales + later_index, TILE_ROWS)
+            prefetch_to_first_level(quantized.initial_sums + later_index, TILE_ROWS)
         for _ in range(layout.group_size // layout.run_size):
             prefetch_elements(locate_prefetch(prefetcher, offset), layout.run_bytes)
+            if _FILLS_FIRST_LEVEL:
+                prefetch_to_first_level(codes + _FIRST_LEVEL_BYTES, layout.run_bytes)
             integers = add_run_products(integers, inputs, codes, layout)
             inputs, codes = inputs + layout.run_size * input_bytes, codes + layout.run_bytes
             offset += layout.run_bytes

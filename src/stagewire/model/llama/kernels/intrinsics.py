@@ -261,10 +261,19 @@ def cast_pointer(pointer: Any, element_type: Any) -> Lowering:
 @define_operation
 def prefetch_elements(pointer: Any, count: Any) -> Lowering:
     """Start reading the cache lines of a constant number of elements. The address may be invalid."""
+    return _lower_prefetch(pointer, count, 2)
 
+
+@define_operation
+def prefetch_to_first_level(pointer: Any, count: Any) -> Lowering:
+    """The same for lines that the second-level cache has already, or will soon have."""
+    return _lower_prefetch(pointer, count, 1)
+
+
+def _lower_prefetch(pointer: Any, count: Any, cache_level: int) -> Lowering:
     def emit(builder: Any, address: Any, _: Any) -> None:
         for offset in range(0, count.literal_value * pointer.dtype.bitwidth // 8, CACHE_LINE_BYTES):
-            emit_prefetch(builder, offset_bytes(builder, address, offset))
+            emit_prefetch(builder, offset_bytes(builder, address, offset), cache_level)
 
     return types.none, emit
 
