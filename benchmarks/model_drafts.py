@@ -14,6 +14,7 @@ import asyncio
 import contextlib
 import json
 import os
+import statistics
 import subprocess
 import sys
 import time
@@ -22,6 +23,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import aiohttp
+import psutil
 from model_draft_prompts import CHAT_PROMPTS, EDIT_PROMPTS
 from model_serving import API_KEY, WEIGHT_FORMATS, print_result, wait_until_healthy
 
@@ -38,8 +40,7 @@ STAGEWIRE_SERVERS = ("old", "plain", "suffix", "draft")  # `plain` has no drafts
 LLAMA_SERVERS = {
     "llama": "",
     "llama-draft": "--spec-type draft-simple",
-    "llama-ngram": "--spec-type ngram-simple",
-    "llama-both": "--spec-type ngram-simple,draft-simple",
+    "llama-both": "--spec-type ngram-simple,draft-simple --spec-draft-n-max 8 --spec-draft-p-min 0.5",
 }
 BUSY_STREAM_COUNT = 24
 
@@ -104,6 +105,7 @@ async def measure_workload(
     sessions: dict[str, aiohttp.ClientSession], workload: Workload, options: argparse.Namespace, **fields: object
 ) -> dict:
     token_counts, decode_s, first_token_s = defaultdict(int), defaultdict(float), defaultdict(float)
+    psutil.cpu_times_percent(percpu=True)  # Starts the interval.
     for prompts in workload.turns:
         texts = []
         for name, session in sessions.items():
@@ -119,7 +121,9 @@ async def measure_workload(
         for variants in zip(*texts, strict=True):
             check_texts(variants)
     rates = {name: token_counts[name] / decode_s[name] for name in sessions}
+    core_times = psutil.cpu_times_percent(percpu=True)
     return {
+        "steal_percent": statistics.mean(core_times[core].steal for core in os.sched_getaffinity(0)),
         "tokens_per_s": {name: round(rate, 1) for name, rate in rates.items()},
         "ratio": {name: round(rate / next(iter(rates.values())), 2) for name, rate in list(rates.items())[1:]},
         "first_token_ms": {name: round(1000 * duration_s) for name, duration_s in first_token_s.items()},
@@ -150,7 +154,7 @@ def start_llama_server(name: str, port: int, options: argparse.Namespace, stack:
     command += ["--threads", len(os.sched_getaffinity(0)), "--parallel", 1, "--ctx-size", 2048, "--cache-ram", 0]
     command += ["--no-cache-prompt", *LLAMA_SERVERS[name].split()]
     if "draft-simple" in LLAMA_SERVERS[name]:
-        command += ["--model-draft", options.llama_cpp_draft / file_name, *options.llama_draft_options.split()]
+        command += ["--model-draft", options.llama_cpp_draft / file_name]
     process = subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     stack.callback(stack.enter_context(process).kill)
     return f"http://127.0.0.1:{port}"
@@ -197,7 +201,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--old-max-tokens", type=int, help="Shortens `old`, whose rate does not depend on the text.")
     parser.add_argument("--llama-cpp", type=Path)
     parser.add_argument("--llama-cpp-draft", type=Path)
-    parser.add_argument("--llama-draft-options", default="", help="Further options of llama-server, in one string.")
     parser.add_argument("--port", type=int, default=12000, help="Of the first llama-server.")
     parser.add_argument("--log-directory", type=Path)
     return parser.parse_args()
