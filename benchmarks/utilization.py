@@ -81,8 +81,15 @@ def main():
     parser.add_argument("--prompt-tokens", type=int, default=20)
     parser.add_argument("--output-tokens", type=int, default=32)
     parser.add_argument("--shares", type=float, nargs="+", default=[0.25, 1.0, 3.0])
+    parser.add_argument("--stage-cores", nargs="+", default=[], help="each stage's CPU list, as for taskset")
     options = parser.parse_args()
-    with LocalCluster(load_config(options.config) if options.config else CONFIG, pipeline_count=1) as cluster:
+    config = load_config(options.config) if options.config else CONFIG
+    with LocalCluster(config, pipeline_count=0 if options.stage_cores else 1) as cluster:
+        node_command = cluster.node_command
+        for cores in options.stage_cores:
+            cluster.node_command = ("taskset", "-c", cores, *node_command)
+            cluster.start_node(cluster.create_stage_spec())
+        cluster.wait_until(cluster.get_ready_pipelines, "a ready pipeline")
         asyncio.run(run_loads(cluster, options))
 
 

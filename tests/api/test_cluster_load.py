@@ -15,6 +15,7 @@ from tests.api.test_cluster_view import ObservedCluster, start_cluster
 from tests.support.entry import create_record
 from tests.support.simulated_load import create_cluster, submit_prompt
 
+SLOW = pytest.mark.extended, pytest.mark.simulations
 TOKEN_S, POSITION_S = 0.04, 0.004  # On each stage.
 SLOW_CONFIG = replace(SMALL_CONFIG, compute=ComputeConfig(1000 * TOKEN_S, 1000 * POSITION_S))
 
@@ -31,7 +32,7 @@ def offer_load(cluster, share, prompt_count, output_count, duration_s):
 
 
 @pytest.mark.parametrize(("prompt_count", "output_count", "bottleneck"), [(10, 12, "tokens"), (200, 2, "prompts")])
-@pytest.mark.parametrize("share", [0.25, pytest.param(1.0, marks=pytest.mark.extended), 3.0])
+@pytest.mark.parametrize("share", [0.25, pytest.param(1.0, marks=SLOW), pytest.param(3.0, marks=SLOW)])
 def test_utilization_is_the_offered_share_of_the_throughput(share, prompt_count, output_count, bottleneck):
     with create_cluster(config=SLOW_CONFIG, cluster_type=ObservedCluster).start(entry_count=2) as cluster:
         offer_load(cluster, share, prompt_count, output_count, WINDOW_S + 10)
@@ -115,7 +116,7 @@ def test_a_stuttering_entry_node_is_named_and_one_pause_is_not():
         assert len(messages) == 2 and messages[0].endswith("is no longer slow") and not list_slow_ids(cluster)
 
 
-@pytest.mark.parametrize("pipeline_count", [1, 3])
+@pytest.mark.parametrize("pipeline_count", [1, pytest.param(3, marks=SLOW)])
 @pytest.mark.parametrize("is_uniform", [False, True])
 def test_a_distant_stage_is_named_without_traffic_unless_all_are_distant(pipeline_count, is_uniform):
     with ObservedCluster() as cluster:

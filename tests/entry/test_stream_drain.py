@@ -20,7 +20,7 @@ def start_drain(cluster):
     return entry, state
 
 
-@pytest.mark.parametrize("entry_count", [3, 4])
+@pytest.mark.parametrize("entry_count", [3, pytest.param(4, marks=[pytest.mark.extended, pytest.mark.simulations])])
 def test_the_command_waits_for_a_stream(entry_count):
     with EntryCluster().start(entry_count=entry_count) as cluster:
         entry, state = start_drain(cluster)

@@ -13,6 +13,8 @@ from stagewire.entry.timeline_report import build_report
 from stagewire.testing.simulation.cluster import SMALL_CONFIG
 from tests.support.entry import EntryCluster
 
+SLOW = pytest.mark.extended, pytest.mark.simulations
+
 
 def start_request(cluster, key="request", **fields):
     """Return the state of a request of `entries[0]` that has a client."""
@@ -53,7 +55,7 @@ def test_an_undisturbed_request_has_contiguous_spans_and_few_recorder_calls(monk
         assert cluster.get_finish_events("request")[0]["summary"] == report.summary
 
 
-@pytest.mark.parametrize("stage_index", [0, 1, 2])
+@pytest.mark.parametrize("stage_index", [pytest.param(0, marks=SLOW), 1, pytest.param(2, marks=SLOW)])
 @pytest.mark.parametrize("fault", ["kill", "silent_kill", "drain"])
 def test_a_failover_names_its_stage(fault, stage_index):
     with EntryCluster().start(pipeline_count=2) as cluster:
@@ -69,7 +71,7 @@ def test_a_failover_names_its_stage(fault, stage_index):
         assert f"pipeline/{pipeline}/stage/{stage_index} at {stage.process.address}" in report.summary
 
 
-@pytest.mark.parametrize("stage_index", [0, 1, 2, None])
+@pytest.mark.parametrize("stage_index", [pytest.param(0, marks=SLOW), 1, pytest.param(2, marks=SLOW), None])
 def test_a_gap_names_the_paused_process(stage_index):
     with EntryCluster().start() as cluster:
         state = start_request(cluster)

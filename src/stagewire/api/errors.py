@@ -48,7 +48,8 @@ class RefusalError(ApiError):
 
     def __init__(self, code: str, message: str, headers: Mapping[str, str], *, may_exist: bool) -> None:
         if may_exist:
-            message += f" An earlier attempt may still run, so retry with the same `{IDEMPOTENCY_HEADER}`."
+            remedy = f"An earlier attempt may still run, so retry with the same `{IDEMPOTENCY_HEADER}`."
+            message = f"{message.removesuffix('.')}. {remedy}"
             headers = {**headers, **MAY_EXIST_HEADERS}
         super().__init__(503 if may_exist else 429, code, message, headers=headers)
 
