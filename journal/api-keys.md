@@ -58,3 +58,10 @@ read the RSS of a different entry node than the one that served the clients.
 The first drain cancelled handshakes in progress, and hung in one test run of three: a connection that is cancelled
 during its setup registers itself and is apparently never reported as lost. The drain now lets handshakes finish.
 A second cause is in [proxy-drain-unread-response.md](proxy-drain-unread-response.md).
+
+## Reloading 12,000 keys
+
+A reload paused streams for 1.3 to 1.5 s on shared cores. Parsing takes 0.32 s of CPU time, and now runs in a thread, with a
+switch interval of 0.2 ms, because the event loop waits for the GIL before each callback. Callers are created on first use,
+which leaves 12 ms on the event loop. The longest gap of six streams during a reload was 52 ms, at a median of 30 ms.
+A subprocess was not tried: decoding its result alone takes 31 ms.

@@ -81,3 +81,11 @@ the old sizing rule counted alone.
 The units were not started by systemd: it is not the init system of the development machine, `systemctl` refuses to
 operate, and a user manager exits at once. `tests/deploy` runs `systemd-analyze verify`, and runs each unit's command with
 its environment, SIGHUP and SIGTERM. `User=`, the sandbox settings and `Restart=` remain untested.
+
+## Slow nodes that the planner cannot see
+
+The planner compares stages under traffic, so it missed an entry node that stutters, and a link so slow that routing avoided
+its pipeline. An entry node now reports the share of time for which its timers are late. For a ring whose network takes most
+of a token's time, the view names the hop that stands out. The first version used membership's round trips. With 12 nodes, it
+had not named the distant stage after 25 s, and named an innocent one when all links slowed together, because each member is
+probed rarely. It now pings the members of one such ring each second.

@@ -54,3 +54,9 @@ work raised the load average to over 100. The interval grows back to 50 ms betwe
 bounds its CPU time. With 8 pipelines, 40 `chat` streams on each of 3 entry nodes and 1,500 tokens/s, an entry node used
 19, 20 and 24% of a core at 10 ms, and 18, 19 and 22% at 50 ms, side by side on contended cores. Run alternately on a noisy
 machine, the runs that reached 1,470 tokens/s used 35, 32 and 20% against 19, 23 and 21%. The throughput was equal, so 10 ms stays.
+
+## A planned drain reset streams
+
+`stagewire drain` shared SIGTERM's 18 s for attached streams, and so reset one at token 243 of 512. It now waits, unless it
+is given `--timeout`. The first fix still released a stream 1.5 s after its pipeline stalled, as SIGTERM does, although
+maintenance is when stages restart. The command now keeps those too, and the stall timeout bounds its wait.

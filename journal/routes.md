@@ -71,3 +71,8 @@ node with near ones would slow two pipelines instead of one.
 |---|---|---|---|
 | Tokens/s | 351, 374, 361 | 370, 364, 375 | 386, 377, 374 |
 | CPU per hop, microseconds | 333, 339, 325 | 295, 346, 313 | 291, 338, 314 |
+
+## A router's new address
+
+`gateway_host` was set once, so `status` and the planner kept a router's old address. It now changes once no relay sees the
+old one. Following the latest link instead would flap behind a router with two addresses.

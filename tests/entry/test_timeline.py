@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from stagewire.config import ComputeConfig
 from stagewire.entry import timeline as timeline_module
 from stagewire.entry.errors import RequestNotFoundError
+from stagewire.entry.records import Outcome
 from stagewire.entry.requests.timeline_recorder import TimelineRecorder
+from stagewire.entry.timeline import Gap, TimedAttempt, Timeline, encode_timeline
 from stagewire.entry.timeline_report import build_report
 from stagewire.testing.simulation.cluster import SMALL_CONFIG
-from tests.support.entry import EntryCluster
+from tests.support.entry import EntryCluster, create_record
 
 SLOW = pytest.mark.extended, pytest.mark.simulations
 
@@ -155,3 +157,14 @@ def test_a_request_that_an_earlier_release_stored_has_no_timeline():
     with EntryCluster().start() as cluster:
         cluster.store_records(cluster.entries[0], [cluster.create_record("request")], token_ids=[1, 2])
         assert read_report(cluster) is None
+
+
+def test_the_summary_separates_the_waits_before_and_after_the_first_token():
+    attempts = [
+        TimedAttempt(0.0, "new", 0, 1, "entry", "entry:1", 1, 0.1, 0.0, 3.0),
+        TimedAttempt(4.0, "silence", 1, 1, "entry", "entry:1", 1, 0.1, 5.0, 9.0),
+    ]
+    timeline = Timeline(0.0, 3.0, 5.0, attempts, [Gap(0.5, 2.0, 0), Gap(4.0, 5.0, 10)])
+    outcome = Outcome("completed", finished_at=10.0)
+    summary = build_report(create_record("request"), encode_timeline(timeline), 21, 0, outcome).summary
+    assert "after 3.0 s, with 3.0 s for prefill" in summary and "Other tokens took 100 ms each" in summary

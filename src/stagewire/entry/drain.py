@@ -66,7 +66,10 @@ class EntryDrain:
         if not self._actor.is_draining:
             self._actor.is_draining = True
             self._log.begin_drain(may_return=may_return)
-        self._actor.driver_table.release_requests(keep_streaming=self._may_streams_continue())
+        # After SIGTERM, a stalled stream would hardly end in time, so its client may as well resume at once.
+        self._actor.driver_table.release_requests(
+            keep_streaming=self._may_streams_continue(), keep_stalled=not may_return
+        )
 
     def _may_streams_continue(self) -> bool:
         return self._clock.now() < self._stream_deadline

@@ -53,7 +53,7 @@ class Timeline(msgspec.Struct, array_like=True):
     attempts: list[TimedAttempt] = []  # The first and the latest ones.
     gaps: list[Gap] = []  # The longest ones, oldest first.
     omitted_attempt_count: int = 0
-    omitted_gap_s: float = 0.0
+    omitted_gap_s: float = 0.0  # After the first token.
     slow_stage: Cause | None = None  # A member of its last pipeline that the planner has found slow.
 
     def add_attempt(self, attempt: TimedAttempt) -> None:
@@ -67,7 +67,7 @@ class Timeline(msgspec.Struct, array_like=True):
         if len(self.gaps) >= MAX_GAP_COUNT:
             shortest = min(self.gaps, key=lambda item: item.duration_s)
             self.gaps.remove(shortest)
-            self.omitted_gap_s += shortest.duration_s
+            self.omitted_gap_s += shortest.duration_s if shortest.token_index else 0.0
         self.gaps.append(gap)
 
 

@@ -130,11 +130,14 @@ def _describe_gap(gap: Gap, timeline: Timeline) -> Span:
 def _summarize_spans(timeline: Timeline, spans: list[Span], gaps: list[Span], token_count: int, end_s: float) -> str:
     """State the longest part of the wait for the first token, the longest gap, and the pace of the other tokens."""
     first_token_s, sentences = timeline.first_token_s, []
-    waits = [span for span in spans if span.name in ("admission", "queue", "prefill")]
+    decode_start_s = _round_time(end_s if first_token_s is None else first_token_s)
+    waits = [
+        item for item in spans if item.name in ("admission", "queue", "prefill") and item.start_s <= decode_start_s
+    ]
     if waits and (first_token_s is not None or not token_count):
         longest = max(waits, key=lambda span: span.duration_s)
         opening = "No token after" if first_token_s is None else "First token after"
-        wait = format_duration(end_s if first_token_s is None else first_token_s)
+        wait = format_duration(decode_start_s)
         sentences.append(f"{opening} {wait}, with {format_duration(longest.duration_s)} for {longest.description}.")
     if gaps:
         longest = max(gaps, key=lambda span: span.duration_s)
@@ -143,7 +146,7 @@ def _summarize_spans(timeline: Timeline, spans: list[Span], gaps: list[Span], to
     if failover and not any(gap.cause == failover.cause for gap in gaps):
         sentences.append(f"It {failover.description}.")
     if first_token_s is not None and token_count > 1 and timeline.attempts:
-        gap_s = sum(gap.duration_s for gap in gaps) + timeline.omitted_gap_s
+        gap_s = sum(gap.duration_s for gap in timeline.gaps if gap.token_index) + timeline.omitted_gap_s
         token_s, attempt = max(0.0, end_s - first_token_s - gap_s) / (token_count - 1), timeline.attempts[-1]
         sentence = f"{'Other' if gaps else 'Later'} tokens took {format_duration(token_s)} each"
         if timeline.slow_stage is not None:

@@ -93,12 +93,16 @@ class DriverTable:
         stalled = {driver.state.record.fingerprint for driver in self.drivers.values() if driver.is_node_stalled}
         return set(filter(self.dispatcher.has_usable_pipeline, self.dispatcher.fingerprints)) - stalled
 
-    def release_requests(self, *, keep_streaming: bool) -> None:
-        """Leave requests to their groups. `keep_streaming` exempts those that serve a client or are being decided."""
+    def release_requests(self, *, keep_streaming: bool, keep_stalled: bool = False) -> None:
+        """Leave requests to their groups. `keep_streaming` exempts those that serve a client or are being decided.
+
+        A stalled one is exempt only with `keep_stalled` and a client.
+        """
         drivers = []
         for driver in self.drivers.values():
             status = driver.get_status()
-            if not keep_streaming or status.is_stalled or not (status.has_client or driver.proposal):
+            is_stalled = status.is_stalled and not (keep_stalled and status.has_client)
+            if not keep_streaming or is_stalled or not (status.has_client or driver.proposal):
                 drivers.append(driver)
         self._send_progress(drivers, is_heartbeat=True, is_release=True)
         for driver in drivers:
