@@ -171,7 +171,7 @@ def test_message_stream_survives_the_loss_of_its_entry_node(cluster):
 
 
 def test_scores_of_a_prompt_depend_on_neither_a_fault_nor_the_cache(cluster):
-    request = {"model": MODEL, "prompt": " ".join(map(str, range(130))), "max_tokens": 1, "echo": True, "logprobs": 1}
+    request = {"model": MODEL, "prompt": " ".join(map(str, range(250))), "max_tokens": 1, "echo": True, "logprobs": 1}
     client = openai.OpenAI(max_retries=0)
     with inject_fault(cluster):
         interrupted = client.completions.create(user="ada", **request)
