@@ -16,6 +16,8 @@ depend on what it returns.
 | A signature for every eighth token | Up to seven laps, to save about a microsecond for each token. |
 | **A running keyed BLAKE2b in a comment after each write, returned at the end of the body** | Chosen. |
 
+- A token costs the entry node 1.2 µs, the client 1.0 µs, and 49 bytes. Verifying 4,096 ids takes 0.6 ms. These are the best of
+  nine loops on a loaded host, beside about 250 µs that a token costs an entry node in all.
 - The writer of the stream adds the comment, so no output format knows of it. Only a client that sends the header gets one.
 - The signature covers the request's id, which is an HMAC of its key and body, and the content digest. The digest alone is a
   64-bit xxh3, for which a client could construct a second prompt.

@@ -393,8 +393,8 @@ class Dispatcher(Actor):
         table.route_streams(streams)
         for view, peers in itertools.chain.from_iterable(map(recovery.iterate_peers, self._pools.values())):
             attempts = [attempt for attempt in table.list_attempts(view) if attempt.stream.hedge is None]
-            for attempt in attempts:
-                table.apply_decision(attempt.stream, recovery.decide_move(attempt, peers, attempts, now))
+            for attempt, decision in recovery.decide_moves(view, attempts, peers, now):
+                table.apply_decision(attempt.stream, decision)
         for stream in streams:
             if not stream.is_stopped:
                 stream.advance_timers(now, elapsed_s)

@@ -157,13 +157,31 @@ def iterate_peers(pool: ModelPool) -> Iterator[tuple[PipelineView, list[Pipeline
             yield view, others
 
 
-def decide_move(attempt: Attempt, peers: list[PipelineView], neighbors: list[Attempt], now: float) -> Decision | None:
+def decide_moves(
+    view: PipelineView, attempts: list[Attempt], peers: list[PipelineView], now: float
+) -> Iterator[tuple[Attempt, Decision | None]]:
+    """Apply each decision before the next. The streams of most pipelines stay, which one comparison shows."""
+    may_lose_streams = (
+        view.status.is_draining
+        or _has_much_slower_tokens(view, _get_median(peers))
+        or any(attempt.stream.was_interrupted for attempt in attempts)
+    )
+    for attempt in attempts:
+        is_settled = attempt.has_token and not may_lose_streams
+        yield attempt, Decision(Action.STAY) if is_settled else _decide_move(attempt, peers, attempts, now)
+
+
+def _get_median(peers: list[PipelineView]) -> PipelineView:
+    return peers[(len(peers) - 1) // 2]
+
+
+def _decide_move(attempt: Attempt, peers: list[PipelineView], neighbors: list[Attempt], now: float) -> Decision | None:
     """The attempt is compared with the median of `peers`, because the fastest of many would be an outlier.
 
     The evidence for a move grows with the median's ring time, and doubles with each move of the request (S8).
     """
     stream, is_draining = attempt.stream, attempt.view.status.is_draining
-    median = peers[(len(peers) - 1) // 2]
+    median = _get_median(peers)
     if not is_draining and _is_urgent_input(attempt):
         if now - attempt.slow_since < settings.URGENT_EVIDENCE_S:
             return None
