@@ -179,3 +179,14 @@ become known. About 70 streams then replay, at 300 positions/s beside the tokens
 - **Rejected: holding every replay on its entry node until a pipeline is free.** Admission would not see that backlog, and a replay's
   length is unknown until it is opened.
 - **Rejected: a shorter verification of deaths.** It would gain 0.5 s of 3, and regroup the cluster after any network pause of 2 s.
+
+### On 160 machines
+
+One run of these rules, with a random third cut off for 60 s: the median and the longest gap were 3.7 and 4.9 s on the larger side, and 4.4 and
+13.8 s on the smaller. Suspicions came after 1.0 to 2.0 s, deaths after 2.5 to 3.0 s, and most pipelines after 3.0 to 3.4 s.
+
+The larger side's last streams were on a new pipeline that was drained again at once, because three more planners had submitted plans beside the
+leader. A passive planner still had its plan from the cluster's start, and a new one with some of the same names inherited that age, so it was overdue
+at once. It now discards its plan whenever it sees the cluster complete. That has not run on machines.
+
+Some replays still moved three or four times, mostly within a second of the regrouping, when unopened replays make a target look empty.

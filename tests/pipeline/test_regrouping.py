@@ -59,3 +59,18 @@ def test_no_pipeline_is_interrupted_for_its_locality_while_streams_replay():
         (event,) = cluster.world.get_events("placement_planned", reason="locality")
         assert len(client.stream.texts) > token_count
         assert event["time"] - START_UNIX_TIME > client.stream.token_times[token_count]
+
+
+def test_only_the_next_leader_plans_after_a_mass_loss():
+    """The other planners last planned at the start, when the same names were vacant."""
+    with create_cluster(config=CONFIG) as cluster:
+        cluster.start(8, entry_count=7, placement="free")
+        cluster.world.run_for(30)
+        plan_count = len(cluster.world.get_events("placement_planned"))
+        entries = sorted(cluster.entries, key=lambda entry: entry.node_id)
+        stages = [cluster.find_holder(pipeline, pipeline % 4) for pipeline in range(1, 8)]
+        for machine in (entries[0], entries[2], *stages):
+            machine.process.kill(silent=True)
+        cluster.world.run_for(4.5)
+        events = cluster.world.get_events("placement_planned")[plan_count:]
+        assert {event["node_id"] for event in events} == {entries[1].node_id}

@@ -201,6 +201,8 @@ class Planner(Actor):
         now = self._clock.now()
         is_complete = self._count_ready_pipelines() >= len(self._view.candidates) // self._stage_count
         if self._is_passive() and (is_complete or now - self._reviewed_at < self._view.rank * BACKUP_DELAY_S):
+            if is_complete:  # The leader has carried out this plan, so a similar later one is not overdue.
+                self._plan, self._is_plan_stale = {}, True
             self._connected_at = now
             self._view.links.pause()
             return
