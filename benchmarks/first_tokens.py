@@ -9,7 +9,7 @@ the stalls of small virtual machines. The simulator has no CPU time, so `targets
 import argparse
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from random import Random
 from typing import NamedTuple
@@ -89,17 +89,16 @@ class SimulatedLoad:
         self.call_when(lambda: all(client.is_finished for client in clients), schedule_turn)
 
     def list_results(self, start, link_rates):
-        pipelines, first_tokens = defaultdict(list), defaultdict(list)
+        pipelines, move_counts, first_tokens = {}, Counter(), defaultdict(list)
         for event in self.world.get_events("attempt_started"):
-            if event["reason"] == "new":  # Stage 0 has declined any earlier attempt.
-                pipelines[event["request_id"]].clear()
-            pipelines[event["request_id"]].append(event["pipeline"])
+            pipelines.setdefault(event["request_id"], event["pipeline"])
+            move_counts[event["request_id"]] += event["reason"] == "rebalance"
         for client in filter(lambda client: client.stream.token_times, self.kinds):
             prefill = client.stream.token_times[0], len(client.record.prompt_ids)
-            first_tokens[pipelines[client.request_id][0]].append(prefill)
+            first_tokens[pipelines[client.request_id]].append(prefill)
         for client, kind in self.kinds.items():
             stream, times = client.stream, [time for time in client.stream.token_times if time >= start]
-            pipeline, *moves = pipelines[client.request_id] or [None]
+            pipeline = pipelines.get(client.request_id)
             first_token_at = (stream.token_times or [math.inf])[0]
             gaps = np.diff(times) if times[1:] else [math.nan]
             yield RequestResult(
@@ -109,7 +108,7 @@ class SimulatedLoad:
                 len(times),
                 np.nansum(gaps),
                 len(client.error_codes),
-                len(moves),
+                move_counts[client.request_id],
                 len(client.record.prompt_ids),
                 link_rates.get(pipeline, math.inf),
                 sum(count for time, count in first_tokens[pipeline] if stream.sent_at < time < first_token_at),

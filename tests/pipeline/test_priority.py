@@ -149,3 +149,32 @@ def test_batch_is_refused_for_a_while_after_a_higher_class():
         cluster.wait_until(lambda: batch.is_accepted or batch.error_codes)
         assert any(client.error_codes for client in users) and batch.error_codes == ["overloaded"]
         cluster.verify_completion(11)
+
+
+def test_default_prompt_is_refused_after_a_shorter_interactive_one_found_the_queue_full():
+    def submit_prompt(token_count, priority=Priority.DEFAULT):
+        prompt_ids, entry = [len(cluster.clients)] * token_count, cluster.entries[0]
+        client = cluster.submit_request(prompt_ids, SamplingParams(max_tokens=1), entry=entry, priority=priority)
+        cluster.wait_until(lambda: client.is_accepted or client.error_codes)
+        if not client.is_accepted:
+            client.disconnect()
+        return client
+
+    with SimulatedCluster(config=replace(CONFIG, compute=ComputeConfig(prefill_delay_ms=10))).start() as cluster:
+        users = [submit_prompt(400, Priority.INTERACTIVE) for _ in range(5)]
+        assert users[0].is_accepted and not users[-1].is_accepted
+        cluster.world.run_for(8)
+        assert not submit_prompt(400).is_accepted and submit_prompt(40).is_accepted
+        cluster.world.run_for(3)
+        assert submit_prompt(400).is_accepted
+
+
+def test_batch_requests_wait_for_the_prefix_that_they_share():
+    with SimulatedCluster(config=CONFIG).start() as cluster:
+        for number in range(4):
+            prompt_ids, sampling = [*range(6000), *[number] * 40], SamplingParams(max_tokens=2)
+            cluster.submit_request(prompt_ids, sampling, entry=cluster.entries[0], priority=Priority.BATCH)
+            cluster.world.run_for(0.3)
+        cluster.verify_completion()
+        assert not any(client.error_codes for client in cluster.clients)
+        assert all(client.stream.cached_tokens > 5900 for client in cluster.clients[1:])

@@ -1,6 +1,7 @@
 """Decides on a new request: the first of `RULES` that applies refuses it, makes it wait or admits it (S3)."""
 
 import heapq
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
@@ -14,6 +15,7 @@ from stagewire.entry.scheduler.routing import (
     Estimate,
     Route,
     SharedLoad,
+    compute_allowed_wait,
     estimate_next_token,
     measure_shared_load,
     rank_pipelines,
@@ -23,6 +25,7 @@ from stagewire.pipeline.messages import (
     MAX_QUEUE_TIME_S,
     MAX_RUNNING_ATTEMPTS,
     MAX_TOKEN_WAIT_S,
+    PROMISED_WAIT_S,
     AdmissionLimits,
     can_admit_blocks,
 )
@@ -42,6 +45,10 @@ class Wait(NamedTuple):
 class Refuse(NamedTuple):
     reason: str
     retry_after_s: float = 1.0
+
+
+class RefuseForQueue(Refuse):
+    """The pipelines have too many prompts already."""
 
 
 def create_refusal(reason: str, retry_after_s: float = 1.0, *, is_outage: bool = False) -> OverloadedError:
@@ -79,9 +86,22 @@ class Arrival:
 
     def count_free_positions(self, view: PipelineView) -> float:
         """Return the further backlog that `view` may have at that rate. It is negative if the prompt would be late."""
-        device_s = self.stream.uncached_count * view.status.cost.slowest.position_s
-        free_s = max(MAX_QUEUE_TIME_S, 2 * device_s) - self.estimate_shared_wait(view)
+        count, cost = self.stream.uncached_count, view.status.cost
+        own_s, link_s = count * cost.slowest.position_s, count * cost.slowest_link_s
+        if link_s > PROMISED_WAIT_S and self._may_fill_links:
+            own_s = max(own_s, link_s)
+        free_s = max(MAX_QUEUE_TIME_S, 2 * own_s) - self.estimate_shared_wait(view)
         return free_s * self.shared_load.get_pipeline_rate(view)
+
+    @cached_property
+    def _may_fill_links(self) -> bool:
+        """Whether the prompt is late on every pipeline's links, and most pipelines have no such prompt.
+
+        Shared cores also slow a link, so its time counts as the prompt's own only if waiting could not help.
+        """
+        max_count = PROMISED_WAIT_S / max(min(view.status.cost.slowest_link_s for view in self.views), 1e-9)
+        filled_count = sum(any(item.total_count > max_count for item in view.status.prefills) for view in self.views)
+        return self.stream.uncached_count > max_count and filled_count < settings.MAX_FILLED_SHARE * len(self.views)
 
     @cached_property
     def choice(self) -> tuple[Route, float] | None:
@@ -105,9 +125,9 @@ class Arrival:
 
     def _choose_route(self, views: list[PipelineView]) -> tuple[Route, float] | None:
         stream, routes = self.stream, rank_pipelines(self.stream, views, self.now)
-        max_s = max(MAX_TOKEN_WAIT_S, (1 + settings.MIN_QUEUE_SHARE) * min(item.estimate.service_s for item in routes))
+        max_s = compute_allowed_wait(min(item.estimate.service_s for item in routes))
         headrooms = [
-            (route, _compute_headroom(stream, route.estimate))
+            (route, _compute_headroom(stream, route.view, route.estimate))
             for route in routes
             if route.estimate.service_s <= max_s
             and can_admit_blocks(
@@ -125,9 +145,15 @@ class Arrival:
 
 
 def check_class(arrival: Arrival) -> Refuse | None:
-    """An accepted batch prompt must be in time, so the room that refusals of a higher class have made is not for it."""
-    remaining_s = arrival.stream.pool.refused_at + MAX_QUEUE_TIME_S - arrival.now
-    if arrival.stream.priority is Priority.BATCH and remaining_s > 0:
+    """An accepted prompt must be in time, so the room that refusals of a higher class have made is not for it.
+
+    Most traffic has the default class, so that yields only to a full queue, and only prompts that are no shorter do.
+    """
+    stream, pool = arrival.stream, arrival.stream.pool
+    refused_at = pool.refused_at if stream.priority is Priority.BATCH else -math.inf
+    if stream.priority is Priority.DEFAULT and stream.uncached_count >= pool.interactive_refusal.position_count:
+        refused_at = pool.interactive_refusal.refused_at
+    if (remaining_s := refused_at + MAX_QUEUE_TIME_S - arrival.now) > 0:
         return Refuse("the cluster is refusing prompts of a higher priority class", remaining_s)
     return None
 
@@ -214,20 +240,21 @@ def check_queue(arrival: Arrival) -> Admit | Wait | Refuse:
     stream, ((view, estimate, _), headroom_s) = arrival.stream, arrival.choice
     if headroom_s < min(-arrival.remaining_s / 2, 0.0):
         reason = f"the queue is full: the prompt would wait {estimate.queue_s:.1f} s, or make earlier prompts late"
-        return Refuse(reason, -headroom_s)
+        return RefuseForQueue(reason, -headroom_s)
     if arrival.remaining_s <= 0:
         shared_s = arrival.estimate_shared_wait(view)
-        return Refuse(f"at the cluster's recent rate, the prompt would wait {shared_s:.1f} s for others")
+        return RefuseForQueue(f"at the cluster's recent rate, the prompt would wait {shared_s:.1f} s for others")
     free_count = arrival.count_free_positions(view)
     if min(free_count, headroom_s) < 0:  # Finished work may yet make room, or confirm a higher rate.
         return Wait(max(min(arrival.waited_s, arrival.remaining_s) / 2, settings.CHECK_INTERVAL_S, -headroom_s))
     min_stored_count = 0.0
     if stored_count := stream.get_stored_count(view):  # The index learns of no eviction, so only a pin is certain.
-        uncached_headroom_s = _compute_headroom(stream, estimate_next_token(view, stream, arrival.now, stored_count=0))
+        uncached = estimate_next_token(view, stream, arrival.now, stored_count=0)
+        uncached_headroom_s = _compute_headroom(stream, view, uncached)
         if uncached_headroom_s >= 0:
             headroom_s = min(headroom_s, uncached_headroom_s)
         else:
-            max_missing_count = _compute_headroom(stream, estimate) / estimate.position_time_s
+            max_missing_count = _compute_headroom(stream, view, estimate) / estimate.position_time_s
             min_stored_count = max(1, stored_count - max_missing_count)
     free_count = min(free_count, headroom_s / estimate.position_time_s)
     limits = AdmissionLimits(view.backlog_count + int(free_count), _compute_sequence_limit(arrival, view))
@@ -266,15 +293,18 @@ def compute_postponement(stream: Stream, views: list[PipelineView]) -> float:
     return min(2 * preceding_count * scale / rate, MAX_TOKEN_WAIT_S)
 
 
-def _compute_headroom(stream: Stream, estimate: Estimate) -> float:
+def _compute_headroom(stream: Stream, view: PipelineView, estimate: Estimate) -> float:
     """A postponed prompt leaves room for those that will overtake it, unless its user is alone.
 
-    The lowest class queues only enough to keep a pipeline busy, so that it stays in time if it must yield.
+    The lowest class queues only enough to keep a pipeline busy, so that it stays in time if it must yield. Its wait
+    for a shared prefix replaces its own work, so that comes in addition.
     """
     usage, max_target_s = stream.pool.usage, settings.MAX_FIRST_TOKEN_TARGET_S
     is_alone = usage.get_user_usage(stream.record).stream_count == usage.total.stream_count
     limit_s = MAX_QUEUE_TIME_S - (0.0 if is_alone else stream.postponement_s / 2)
-    limit_s *= stream.priority is not Priority.BATCH
+    if stream.priority is Priority.BATCH:
+        shared = stream.shared_prefix
+        limit_s = min(limit_s, shared.position_count * estimate.position_time_s * (view.location in shared.locations))
     target_s = min(stream.pool.node.config.first_token_target_s or max_target_s, max_target_s)
     limit_s = max(min(limit_s, target_s - estimate.service_s), settings.MIN_QUEUE_SHARE * target_s)
     return min(limit_s - estimate.queue_s, estimate.slack_s)

@@ -125,6 +125,11 @@ class NodeState:
         )
 
 
+class QueueRefusal(NamedTuple):
+    refused_at: float = -math.inf
+    position_count: int = 0  # Of the prompt, without its cached prefix.
+
+
 class StreamTotals(NamedTuple):
     other_counts: tuple[int, ...]  # For each class, the other entry nodes' streams of that class and the higher ones.
     limit: int
@@ -145,6 +150,7 @@ class ModelPool:
     views: Sequence[PipelineView] = ()  # Of all its pipelines. No path that runs for each request or tick scans them.
     peak_ratio: float = 1.0  # Of the usable pipelines within `RECOVERY_TIME_S` to the present ones.
     refused_at: float = -math.inf  # The last prompt of a class above batch.
+    interactive_refusal: QueueRefusal = field(default_factory=QueueRefusal)  # The last for a full queue.
     _peak_count: int = 0
     _peak_at: float = -math.inf
     _by_location: dict[Location, PipelineView] = field(default_factory=dict)
@@ -222,9 +228,11 @@ class ModelPool:
         sample += list(itertools.islice((view for view in others if view not in sample), SAMPLE_SIZE - len(sample)))
         return list(dict.fromkeys((*filter(members.__contains__, self.list_located(locations)), *sample)))
 
-    def record_refusal(self, priority: Priority, now: float) -> None:
+    def record_refusal(self, priority: Priority, position_count: int, now: float, *, is_queue_full: bool) -> None:
         if priority is not Priority.BATCH:
             self.refused_at = now
+        if priority is Priority.INTERACTIVE and is_queue_full:
+            self.interactive_refusal = QueueRefusal(now, position_count)
 
     def update_peak(self, now: float) -> None:
         count = len(self.list_usable())

@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from stagewire.actor import Actor, ActorAddress, CallError, Message
 from stagewire.entry.scheduler import admission, settings
-from stagewire.entry.scheduler.admission import Admit, Arrival, Refuse, Wait, create_refusal
+from stagewire.entry.scheduler.admission import Admit, Arrival, Refuse, RefuseForQueue, Wait, create_refusal
 from stagewire.entry.scheduler.attempts import AttemptTable
 from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.membership import MemberStatus
@@ -40,7 +40,8 @@ class Reservations:
             stream.set_postponement(admission.compute_postponement(stream, views))
             arrival = Arrival(stream, views, self._accepted, entry_count, remote_count or 0, self._clock.now())
             if isinstance(decision := admission.decide_admission(arrival), Refuse):
-                stream.pool.record_refusal(stream.priority, arrival.now)
+                is_full = isinstance(decision, RefuseForQueue)
+                stream.pool.record_refusal(stream.priority, stream.uncached_count, arrival.now, is_queue_full=is_full)
                 raise create_refusal(*decision, is_outage=not views)
             stream.update_usage()
             if isinstance(decision, Wait):

@@ -90,7 +90,7 @@ def estimate_next_token(
         else:
             imposed_s += own_s
             if prefill.is_replay or not stream.is_replay:  # A replay delays the prompts of whichever pipeline runs it.
-                allowed_s = _compute_allowed_wait(prefill.total_count * position_time_s)
+                allowed_s = compute_allowed_wait(prefill.total_count * position_time_s)
                 slack_s = min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
     # The last chunk of a long input, or all of a short one, passes the stages one after another.
     last_count = min(own_count, BLOCK_POSITIONS)
@@ -113,7 +113,7 @@ def measure_shared_load(stream: Stream, assumed_rate: float, now: float) -> Shar
     )
 
 
-def _compute_allowed_wait(own_s: float) -> float:
+def compute_allowed_wait(own_s: float) -> float:
     """An input that would be in time alone gives at most half of its margin to those that overtake it."""
     limit_s = (own_s + PROMISED_WAIT_S) / 2 if own_s < PROMISED_WAIT_S else math.inf
     return max(MAX_TOKEN_WAIT_S, min(MAX_STALL_FACTOR * own_s, limit_s))

@@ -32,6 +32,7 @@ RECOVERY_TIME_S = 15.0  # Lost pipelines count towards the stream limit for this
 MAX_RECOVERY_LOAD = 2.0  # As a multiple of the limit of those that remain.
 MAX_FIRST_TOKEN_TARGET_S = 15.0
 MIN_QUEUE_SHARE = 0.1  # Of a prompt's time to its first token: a queue that it always accepts.
+MAX_FILLED_SHARE = 1 / 4  # Of the pipelines, for prompts that need their links for over 30 s. Others need room too.
 MAX_SHARED_OWN_TIME_S = 0.85 * MAX_QUEUE_TIME_S  # An input's own part of the queue limit, so that any length fits.
 MAX_PAUSED_TOKEN_TIME_S = MAX_TOKEN_WAIT_S * (1 - REPLAY_SHARE)  # Replays leave tokens only that share of a stage.
 # The seconds for a position and for a token of a model that no pipeline has measured, without and with real weights.
