@@ -8,6 +8,7 @@ from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.execution import device
 from stagewire.testing.checks import MAX_STALL_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from stagewire.testing.simulation.links import LinkConditions
 from tests.support.pipelines import (
     count_processed_positions,
     find_longest_gap,
@@ -70,6 +71,18 @@ def test_chunks_join_the_passes_of_tokens_if_the_fixed_cost_dominates():
         cluster.verify_completion()
         assert list_first_token_waits([prompt])[0] < 0.5
         assert find_longest_gap(clients) < 2 * 3 * 0.0204
+
+
+def test_tokens_leave_the_passes_of_chunks_once_a_link_is_slow():
+    with create_cluster(ComputeConfig(delay_ms=0.1, prefill_delay_ms=0.01, batch_delay_ms=20)).start() as cluster:
+        clients, host = start_streams(cluster, 12), cluster.find_holder(0, 1).process.host
+        cluster.network.add_conditions(LinkConditions(delay_s=0.15), host)
+        cluster.limit_link_rate(8000, host)
+        cluster.world.run_for(0.5)
+        prompt = submit_prompt(cluster, 4000, 1)
+        cluster.wait_until(lambda: prompt.is_finished)
+        cluster.world.run_for(1)
+        assert find_longest_gap(clients) < 2 * (2 * 0.15 + 3 * 0.02)
 
 
 @pytest.mark.extended

@@ -126,6 +126,8 @@ class MicroBatcher:
             cost, self._min_round_trip_s = self.cost, now - sent.sent_at
             latency_s = self._min_round_trip_s - cost.predict_round_trip(len(sent.segments)) + cost.ring_time_s
             cost.min_ring_time_s = min(cost.min_ring_time_s, max(latency_s, cost.stage_count * FRAME_OVERHEAD_S))
+        if now - sent.sent_at > self.prompts.max_lap_s and any(attempt.has_token for attempt in sent.attempts):
+            self.prompts.record_late_lap(now)
         if self.prompts.is_yielding and any(attempt.has_token for attempt in sent.attempts):
             round_trip_s = now - sent.sent_at - self.drafts.threshold.predict_delay()
             self.prompts.adapt_yielding_window(round_trip_s, self._min_round_trip_s)

@@ -8,7 +8,7 @@ from stagewire.actor import MAILBOX_CAPACITY_BYTES
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PROMPT_SHARE, READING_TOKEN_TIME_S, REPLAY_SHARE, PipelineCost
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.sent_batch import SentBatch
-from stagewire.pipeline.links.window import MIN_FRAME_COUNT
+from stagewire.pipeline.links.window import MIN_FRAME_COUNT, STALE_TIME_S
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_TOKEN_WAIT_S
 from stagewire.pipeline.priority import Priority
 from stagewire.transport.interface import Clock
@@ -41,6 +41,7 @@ class PromptPacer:
         self.share = 0.0  # Of a stage, while tokens wait too.
         self.position_time_s = 0.0  # At the sustained share.
         self.mixes_batches = False  # Whether tokens join the chunks' passes.
+        self.max_lap_s = math.inf  # A longer round trip of tokens is due to the links.
         self.is_yielding = False  # To the streams of a higher class.
         self._clock = clock
         self._cost = cost
@@ -49,6 +50,7 @@ class PromptPacer:
         self._sent_chunk_count = self._finished_chunk_count = 0
         self._backlog_start_count = 0  # `_sent_chunk_count` when there last were fewer chunks in flight than stages.
         self._is_ring_full = False
+        self._late_lap_at = -math.inf
         self._position_count = 0  # In flight.
         self._chunk_size = self._window_positions = 1
         self._max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
@@ -87,6 +89,10 @@ class PromptPacer:
         self._finished_chunk_count += 1
         self._is_ring_full = self._finished_chunk_count > self._backlog_start_count
 
+    def record_late_lap(self, now: float) -> None:
+        """Tokens stop joining chunks, with which they would wait for the backlog of a slow or long link."""
+        self._late_lap_at, self.mixes_batches = now, False
+
     def adapt_yielding_window(self, round_trip_s: float, min_round_trip_s: float) -> None:
         """As in LEDBAT (RFC 6817), delay is the signal, so it also covers the cores and links that stages share."""
         cost = self._cost
@@ -113,6 +119,7 @@ class PromptPacer:
             elif self.configured_interval_s is None and self._is_unqueued(first):
                 unqueued_share = min(1 - decode.token_time_s / UNQUEUED_TOKEN_INTERVAL_S, MAX_UNQUEUED_SHARE)
         self.share, self._sustained_share = max(share, unqueued_share), share
+        self.max_lap_s = 2 * (decode.token_time_s - cost.ring_time_s) / (1 - share) + NOTICEABLE_DELAY_S
         if self.attempts:
             self._plan_chunks()
 
@@ -165,6 +172,7 @@ class PromptPacer:
         # Tokens join the chunks' passes only if the fixed cost would take over a third of a chunk's own pass.
         fixed_s = slowest.fixed_s + slowest.predict_expert_time(apart_size)
         self.mixes_batches = 2 * fixed_s > max(1, apart_size) * max(slowest.position_s, cost.slowest_link_s)
+        self.mixes_batches &= self._clock.now() - self._late_lap_at > STALE_TIME_S + cost.ring_time_s
         self._chunk_size = size = 1 << int(max(1, mixed_size if self.mixes_batches else apart_size)).bit_length() >> 1
         # The window is the bandwidth-delay product of the ring, where an acknowledgement doubles each link's
         # latency. Positions in flight cannot be overtaken.
