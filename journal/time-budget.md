@@ -169,3 +169,8 @@ then got their token within another second or two.
   to carry its token ids. The cut also caused 2,198 moves for balance, up to 12 of one stream in 10 s, and 592 for the planner's regrouping by
   link rate, which began 6 s after the cut. Their cost was not isolated.
 - **Entry nodes** use 0.5 cores each, only 8% less than in 0.4.3, where one host had shown 27%. They write 10 MB/s to disk, twice as much as 0.4.3.
+
+## After the data path's and the prompt share's changes
+
+The questions for real machines: do the larger chunks, the doubled window and the larger prompt share help or hurt on links that bind,
+and does a partition that reaches its machines over seconds still pause streams for over 30 s? 160 stage machines suffice for both.
