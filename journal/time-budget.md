@@ -174,3 +174,6 @@ then got their token within another second or two.
 
 The questions for real machines: do the larger chunks, the doubled window and the larger prompt share help or hurt on links that bind,
 and does a partition that reaches its machines over seconds still pause streams for over 30 s? 160 stage machines suffice for both.
+
+The question for 60 machines in three sites: do long conversations outlast a site's loss and then the power loss of one and of all entry
+nodes, and did the routing fixes end the moves of queued first turns?
