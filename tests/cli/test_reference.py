@@ -1,7 +1,12 @@
 import json
+from types import SimpleNamespace
 
 import pytest
 
+from stagewire.cli import reference
+from stagewire.config import Config
+from stagewire.model.chat import Marker, OutputSyntax
+from stagewire.model.reference import ReferenceOutput
 from tests.support.commands import assert_error_line, run_command
 
 BODY = '{"prompt": "Hello,\u2028world", "max_tokens": 2}'
@@ -84,3 +89,13 @@ def test_lines_after_a_failed_generation_are_answered(tmp_path):
     result = run_command("reference", "--config", path, "--requests", "-", input_text=lines, PYTHONPATH=str(tmp_path))
     assert_error_line(result, "line 1: generation_failed: ZeroDivisionError")
     assert json.loads(result.stdout.splitlines()[1]) == EXPECTED_RESULT
+
+
+def test_content_on_both_sides_of_a_call_is_joined(monkeypatch):
+    pieces = ["Before", "<call>", '{"name": "f", "arguments": {}}', "</call>", "After"]
+    syntax = OutputSyntax(call_start=Marker(1, "<call>"), call_end=Marker(3, "</call>"), is_interleaved=True)
+    model = SimpleNamespace(generate=lambda *_: ReferenceOutput(list(range(5)), pieces, "".join(pieces), "stop"))
+    request = SimpleNamespace(prompt_ids=[0], sampling=None, presentation=SimpleNamespace(syntax=syntax))
+    monkeypatch.setattr(reference, "_parse_body", lambda *_: (model, request))
+    result = reference._generate_result(None, Config(), None, b"")
+    assert (result.content, result.tool_calls) == ("BeforeAfter", [{"name": "f", "arguments": "{}"}])

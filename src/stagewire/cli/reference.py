@@ -147,7 +147,9 @@ def _generate_result(
     if request.presentation.syntax is None:
         return result
     parser, _ = output.parse_output(request.presentation.syntax)
-    texts = {item.kind: item.get_text() for item in parser.items}
+    texts: dict[str, str] = {}
+    for item in parser.items:
+        texts[item.kind] = texts.get(item.kind, "") + item.get_text()
     return msgspec.structs.replace(
         result,
         finish_reason=parser.convert_finish_reason(output.finish_reason),
