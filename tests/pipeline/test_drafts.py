@@ -147,28 +147,34 @@ def test_late_and_partial_verification_continues_from_the_last_sample(monkeypatc
         assert cluster.get_draft_counters().accepted_count > 100
 
 
-@pytest.mark.parametrize("delay_s", [0.02, None])
-def test_stream_waits_for_the_draft_model_but_not_if_it_hangs(monkeypatch, threaded_futures, delay_s):
+@pytest.mark.parametrize(("step_s", "min_accepted_count"), [(0.01, 100), (0.06, 80), (None, 0)])
+def test_stream_waits_for_a_slow_draft_model_but_not_if_it_hangs(
+    monkeypatch, threaded_futures, step_s, min_accepted_count
+):
+    """With the slower steps, the most drafts take longer than the timeout."""
     request_drafts, futures, closed = synthetic_drafts._DraftSequence.request_drafts, [], []
 
     def request_late(sequence, *arguments):
         futures.append(future := Future())
         draft_ids = request_drafts(sequence, *arguments).result()
-        if delay_s:
+        if not draft_ids:
+            future.set_result([])
+        elif step_s:
+            delay_s = step_s * len(draft_ids)
             cluster.world.call_later(delay_s, lambda: future.cancelled() or future.set_result(draft_ids))
         return future
 
     monkeypatch.setattr(synthetic_drafts._DraftSequence, "request_drafts", request_late)
     monkeypatch.setattr(synthetic_drafts._DraftSequence, "close", lambda sequence: closed.append(sequence))
-    with CheckedCluster(create_draft_config(0.9)).start() as cluster:
+    with CheckedCluster(create_draft_config(1.0, row_ms=0.01)).start() as cluster:
         cancelled, _ = cluster.submit_request(), cluster.submit_request()
         cluster.wait_until(lambda: len(cancelled.stream.texts) > 10)
         cancelled.cancel(cancelled.entry)
         cluster.clients.remove(cancelled)
-        cluster.verify_completion()
+        cluster.verify_completion(20)
         assert len(closed) == len(cluster.world.get_events("attempt_started")) == 2
         assert all(future.done() for future in futures)
-        assert bool(cluster.get_draft_counters().accepted_count) == bool(delay_s)
+        assert min_accepted_count <= cluster.get_draft_counters().accepted_count <= 2 * min_accepted_count
 
 
 def test_drafts_stay_within_the_credit_and_the_window(monkeypatch):

@@ -10,13 +10,14 @@ from stagewire.actor import Actor
 from stagewire.config import MAX_DRAFT_TOKENS
 from stagewire.model.interface import Drafter, DraftSequence
 from stagewire.model.suffix_drafts import SuffixMatcher
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PipelineCost
+from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.draft_threshold import DraftThreshold
 from stagewire.transport.interface import Timer
 
 LAP_WEIGHT = 1 / 8  # Of a stream's latest lap in its averages.
+DRAFT_TIMEOUT_S = 0.5  # Or one lap. It only guards against a hang: the draft model decides how many steps pay.
 
 
 @dataclass(slots=True)
@@ -25,6 +26,7 @@ class _Stream:
     known_count: int  # Of the attempt's own tokens, which `source` has.
     mean_draft_count: float = 0.0  # In one lap.
     mean_accepted_count: float = 0.0
+    timely_count: float = MAX_DRAFT_TOKENS  # That the draft model finishes in time. Each timeout halves it.
     mean_offered_count: float = 0.0  # The suffix drafts that would pay if every stream had as many.
 
 
@@ -76,9 +78,11 @@ class DraftPlanner:
         stream.mean_accepted_count *= 1 - LAP_WEIGHT
         if isinstance(stream.source, SuffixMatcher):
             return True
-        future = stream.source.request_drafts(new_ids, 0 if forced_ids else max_count, min_probability)
-        if future.done() or forced_ids:
-            attempt.draft_ids = list(forced_ids) or future.result()
+        max_count = 0 if forced_ids else min(max_count, int(stream.timely_count))
+        stream.timely_count = min(stream.timely_count + LAP_WEIGHT, MAX_DRAFT_TOKENS)
+        future = stream.source.request_drafts(new_ids, max_count, min_probability)
+        if future.done() or not max_count:
+            attempt.draft_ids = future.result() if max_count else list(forced_ids)
             return True
         self._wait_for_drafts(attempt, future)
         return False
@@ -141,13 +145,14 @@ class DraftPlanner:
         return stream
 
     def _wait_for_drafts(self, attempt: HeadAttempt, future: Future[list[int]]) -> None:
-        """A draft model that hangs costs each token one more lap at most."""
-        timeout_s = max(self.threshold.lap_s, NOTICEABLE_DELAY_S)
+        timeout_s = max(self.threshold.lap_s, DRAFT_TIMEOUT_S)
         self.waiting[attempt] = future, self._actor.call_later(timeout_s, self._end_waits, attempt)
         asyncio.wrap_future(future).add_done_callback(lambda _: self._actor.call_later(0, self._end_waits, None))
 
     def _end_waits(self, late_attempt: HeadAttempt | None) -> None:
         """Streams that were drafted together leave together, so that they can share a micro-batch."""
+        if late_attempt is not None:
+            self._streams[late_attempt].timely_count /= 2
         attempts = [item for item, (future, _) in self.waiting.items() if future.done() or item is late_attempt]
         for attempt in attempts:
             attempt.draft_ids = self._end_wait(attempt)
