@@ -19,7 +19,10 @@ Only the first was tried, as the product's previous state. Spans are made afterw
 reports the outcome, so a takeover exports nothing twice.
 
 A token costs a subtraction, a comparison and a store. The recorder runs only for a wait above the longest so far or above
-the gap threshold: fewer than 20 calls for 200 tokens.
+the gap threshold: fewer than 20 calls for 200 tokens. In isolation, that is 0.05 µs for a token, 0.7 µs for a heartbeat and
+15 µs for a request's report. `benchmarks/entry_cpu.py --pipelines 6 --entries 3`, alternating with a build without the recorder,
+gave 378, 364 and 429 µs of entry CPU time for a token, against 390, 511 and 406. That host lost 8 to 66% of its CPU time, so
+the runs show only that the cost is below their noise.
 
 ## Naming the node
 
@@ -35,5 +38,6 @@ The evidence arrives after the effect, so a cause is a search that heartbeats re
 - A gap without a later attempt had no cause, because only failovers searched for lost nodes. That is the case of an outage.
 - The summary blamed the queue after a failover for the first token, and subtracted a gap before the first token from the
   decode time.
+- A gap beside any waiting prompt was said to be caused by it, also during a stall of the whole host. It now says "while".
 - A stage's name took its pipeline from the previous attempt, which is wrong once attempts are omitted.
 - The "idle" token time included the heartbeats' waits at busy stages: 42 ms under load, against 22 ms.

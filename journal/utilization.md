@@ -30,6 +30,7 @@ One pipeline, three runs, an AMD EPYC with 12 clusters on separate cores.
 | The same; 600 + 4 | 13 to 21 | 72 to 113 | 206 to 281 |
 
 A stage that runs alone measures a pass with all 3 cores, so the costs promise twice the real throughput until both run at once.
+With one core for each stage, one run on a noisy host gave 19% for 25%, and 75% for 100%.
 
 ## What failed
 

@@ -19,7 +19,7 @@ _CAUSE_PHRASES = {
     "link_blocked": "received nothing from the previous stage",
     "entry_paused": "was paused or got no CPU time",
     "entry_left": "was lost or drained, or the client left it",
-    "other_prompts": "the pipeline computed other requests' prompts",
+    "other_prompts": "the pipeline also had other requests' prompts",
     "no_pipeline": "no pipeline could continue the request",
     # The reasons of an attempt, for a cause that names no node.
     "takeover": "another entry node took the request over",
@@ -123,7 +123,8 @@ def _describe_gap(gap: Gap, timeline: Timeline) -> Span:
         cause = _get_attempt_cause(within[0])
     description = f"no token after token {gap.token_index}" if gap.token_index else "no progress"
     if cause is not None:
-        description += f", because {_describe_cause(cause)}"
+        conjunction = "while" if cause.code == "other_prompts" else "because"  # Nothing proves that they caused it.
+        description += f", {conjunction} {_describe_cause(cause)}"
     return _create_span("gap", gap.start_s, gap.end_s, description, attempt, cause)
 
 
@@ -139,11 +140,10 @@ def _summarize_spans(timeline: Timeline, spans: list[Span], gaps: list[Span], to
         opening = "No token after" if first_token_s is None else "First token after"
         wait = format_duration(decode_start_s)
         sentences.append(f"{opening} {wait}, with {format_duration(longest.duration_s)} for {longest.description}.")
-    if gaps:
-        longest = max(gaps, key=lambda span: span.duration_s)
-        sentences.append(f"For {format_duration(longest.duration_s)} there was {longest.description}.")
+    if longest_gap := max(gaps, key=lambda span: span.duration_s, default=None):
+        sentences.append(f"For {format_duration(longest_gap.duration_s)} there was {longest_gap.description}.")
     failover = next((span for span in spans if span.name == "failover"), None)
-    if failover and not any(gap.cause == failover.cause for gap in gaps):
+    if failover and not (longest_gap and longest_gap.cause == failover.cause):
         sentences.append(f"It {failover.description}.")
     if first_token_s is not None and token_count > 1 and timeline.attempts:
         gap_s = sum(gap.duration_s for gap in timeline.gaps if gap.token_index) + timeline.omitted_gap_s
