@@ -126,3 +126,17 @@ def test_a_distant_stage_is_named_without_traffic_unless_all_are_distant(pipelin
         cluster.world.run_for(25)
         assert list_slow_ids(cluster) == ([] if is_uniform else [stage.node_id])
         assert ("round trip takes 30" in str(cluster.get_view().problems)) != is_uniform
+
+
+def test_a_narrow_link_is_named_without_traffic():
+    with ObservedCluster() as cluster:
+        start_cluster(cluster, 2)
+        stage = cluster.find_holder(0, 1)
+        cluster.limit_link_rate(4, stage.host)
+        cluster.world.run_for(1)
+        for _ in range(4):
+            submit_prompt(cluster, 40, 2)
+        cluster.verify_completion()
+        cluster.world.run_until(lambda: list_slow_ids(cluster), 30, 1)
+        assert list_slow_ids(cluster) == [stage.node_id]
+        assert "its link to stage 2 takes" in str(cluster.get_view().problems)
