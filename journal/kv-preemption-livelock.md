@@ -22,5 +22,6 @@
 - **Symptom:** One of two full pipelines was lost, and streams paused for 29.5 s.
 - **Cause:** After 10 s, all waiting streams took their turns together. The last then waited for all the others' replays.
 - **Fix:** A stream yields only when the other's replay can start, and the turns begin once the wait plus all waiting replays
-  exceeds 20 s. In `tests/pipeline/test_kv_turns.py`, the longest pause fell from 24.4 to 16.0 s.
+  exceeds 20 s. In `tests/pipeline/test_kv_turns.py`, the longest pause fell from 24.4 to 16.0 s. On real processes, in one run each, it
+  fell from 29.5 to 18.2 s for interactive streams, and from 28.4 to 25.3 s for batch.
 - **Cost:** More turns: 77 instead of 55, and the last stream finished after 119 s instead of 102.
