@@ -65,3 +65,40 @@ submissions refused and a longest first token of 22 s. Neither had a false death
 ## Not done
 
 `churn` is compared with `chat`, which has neither relays nor saturated cores.
+
+## The next size, in the simulator
+
+**Three sites of 480 stages,** 140 ms apart, with 18 entry nodes and 1,800 streams. Two machines vanish during the warm-up, and then a site does.
+One run, of 22 CPU minutes and 8.3 GB:
+
+`python -m benchmarks.mass_faults site-loss --sites 3 --pipelines 180 --entries 18 --site-delay-ms 70 --streams 10 --kv-bytes 16 --link-rate 2000 --delay-ms 15 --prompt-divisor 24 --prefill-delay-ms 0.05 --warmup 8 --loss-interval 3 --duration 7`
+
+| | Measured |
+|---|---|
+| Tokens/s; the devices' limit | 11,913; 12,000 |
+| Requests at their entry node's site | All |
+| A stream's longest gap during the single losses: p50; p99; longest (s) | 0.15; 0.18; 0.41 |
+| The site's 600 streams, of which 0.5 s is the client's detection: p50; p99; longest (s) | 1.10; 1.38; 1.45 |
+| Attempts after the site's loss | 600 takeovers, 594 for silence, 10 moves |
+| An entry node suspects all 486 machines; has declared them dead (s) | 4.6; 6.0 |
+| Refusals; failed streams | None |
+
+A stream continues within 1 s of its client's detection. Nearly every takeover first tries to attach to its pipeline at the lost site, and leaves it once that is
+silent. Gossip's batch rate was still 2 in this run ([membership-dissemination.md](membership-dissemination.md)).
+
+**4,000 nodes** (`python -m benchmarks.membership_scale --nodes 4000 --scenarios scale`, also at that rate, and `benchmarks/planner.py 4000`):
+
+| | Measured |
+|---|---|
+| A node's traffic at rest | 250 bytes/s |
+| 48 claims reach 99% of the nodes; with a quarter behind relay links (s) | 0.30; 0.76 |
+| Every node has declared one silent machine dead (s) | 4.0 |
+| A plan for one vacancy; for 10% lost; for a cold start (ms) | 5; 20; 36 |
+
+What these runs omit:
+
+- CPU time, TCP's congestion control, and disks' speed. A process never runs late.
+- The 2,000 long conversations. Prompts are a 24th of `chat`'s, KV rows have 16 bytes, and a token takes 15 ms. With whole prompts, the run passed
+  9 GB in its second loaded second. So it shows detection, routing and takeovers, and nothing about copying large KV state between sites.
+- Real clients. The simulated one leaves a lost entry node after a fixed time.
+- A mass loss among 4,000. Every node verifies every death itself, so 400 deaths are 1.4 million verifications, and 15 CPU minutes simulated under 3 s of them.
