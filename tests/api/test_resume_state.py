@@ -1,11 +1,13 @@
 """A resume returns the signed ids of its client's tokens, and no client can return any others."""
 
+import io
 import json
 
 import pytest
 from msgspec.structs import replace
 
 from stagewire.api import resume_state
+from stagewire.api.body_reader import MAX_BODY_BYTES
 from stagewire.client import AsyncClient
 from stagewire.client.events import EventParser
 from stagewire.entry.records import Outcome
@@ -115,3 +117,25 @@ async def test_python_client_returns_the_state_after_a_reset(api):
         request.detach_clients()
         await stream.read_text()
     assert api.service.client_tokens.token_ids == [65, 66, 67]
+
+
+async def test_proxy_omits_a_state_with_which_the_body_would_exceed_its_limit(api):
+    """After a 413 it would resume by id, which needs a majority."""
+    api.service.is_automatic = False
+    body = b'{"prompt": "Hi", "stream": true}'.ljust(MAX_BODY_BYTES)
+    async with open_proxy_session(api.url) as session:
+        response = await session.post("/v1/completions", data=io.BytesIO(body))
+        request = await api.service.submissions.get()
+        request.append_token(65)
+        await response.content.readuntil(b"id: 0")
+        resume_request, rebuilders = api.service.resume_request, []
+
+        async def finish_request(request_id, owner, last_event_id, digest, rebuild_record, *arguments, **options):
+            rebuilders.append(rebuild_record)
+            request.set_outcome(Outcome("completed", "stop"))
+            return await resume_request(request_id, owner, last_event_id, digest, rebuild_record, *arguments, **options)
+
+        api.service.resume_request = finish_request
+        request.detach_clients()
+        assert (await response.read()).endswith(b"[DONE]\n\n")
+    assert len(rebuilders) == 1 and rebuilders[0] is not None

@@ -13,6 +13,7 @@ from typing import Self
 import aiohttp
 import msgspec
 
+from stagewire.api.body_reader import MAX_BODY_BYTES
 from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER
 from stagewire.api.sse import DIGEST_HEADER, RESUME_STATE_HEADER
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
@@ -179,6 +180,8 @@ class EventStream:
             headers[DIGEST_HEADER] = digest
         if body is not None:
             resume_state = self._get_resume_state()
+            if len(body) + len(resume_state) > MAX_BODY_BYTES:  # After a 413, the resume would need a majority.
+                resume_state = b""
             body, headers[RESUME_STATE_HEADER] = body + resume_state, str(len(resume_state))
         timeout = ResponseTimeout(self._pool.monitor, READ_TIMEOUT_S)
         # No keep-alive precedes the 200, and a new prompt may queue for the parser and the schema compiler.
