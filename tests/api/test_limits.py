@@ -44,6 +44,7 @@ INVALID_REQUESTS = {
     "not-http": (lambda: b"\x16\x03\x01\r\n\r\n", 400),
     "oversized-head": (lambda: HEAD + b"X-Padding: %b\r\n" % (b"a" * 4000) * 10, None),
 }
+HTTP_PARSER_REFUSALS = {"not-http", "oversized-head"}  # They reach no route, and are not logged.
 
 
 @pytest.mark.parametrize("name", INVALID_REQUESTS)
@@ -55,8 +56,9 @@ async def test_invalid_request_is_refused_while_a_stream_continues(api, name, ca
     [state] = api.service.states.values()
     state.set_outcome(Outcome("completed", "stop"))
     assert (await stream.read()).endswith(b"data: [DONE]\n\n")
-    refusals = [(event["event"], event.get("status")) for event in api.events]  # The HTTP parser's are not logged.
-    assert refusals in ([], [("request_refused", expected_status)]) and capfd.readouterr().err == ""
+    expected_events = [] if name in HTTP_PARSER_REFUSALS else [("request_refused", expected_status)]
+    events = [(event["event"], event.get("status")) for event in api.events]
+    assert (events, capfd.readouterr().err) == (expected_events, "")
 
 
 async def test_body_at_the_limit_is_accepted(api):
