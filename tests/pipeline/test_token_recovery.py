@@ -44,7 +44,6 @@ def test_client_does_not_wait_for_the_tokens_that_it_has(fault):
 def test_last_stage_keeps_the_tokens_of_an_attempt_that_finishes_without_its_entry_node():
     with SimulatedCluster(config=replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=100))).start() as cluster:
         (client,) = start_streams(cluster, 1, max_tokens=200)
-        client.has_resume_state = False
         other_hosts = [entry.host for entry in cluster.entries if entry is not client.entry]
         cluster.network.partition(other_hosts, [client.entry.host, *(stage.host for stage in cluster.stages)])
         cluster.wait_until(lambda: len(client.stream.texts) >= 195, 120)
@@ -63,8 +62,6 @@ def test_last_stage_keeps_its_tokens_when_it_becomes_stage_0():
     with SimulatedCluster(config=config).start(2, placement="free") as cluster:
         entry, *others = cluster.entries
         clients = [cluster.submit_request(None, SamplingParams(200, ignore_eos=True), entry=entry) for _ in range(2)]
-        for client in clients:
-            client.has_resume_state = False
         cluster.wait_until(lambda: all(client.stream.texts for client in clients))
         pipelines = {event["pipeline"] for event in cluster.world.get_events("attempt_started")}
         assert len(pipelines) == 2

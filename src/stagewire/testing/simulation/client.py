@@ -51,7 +51,7 @@ class SimulatedClient:
         self.has_expired = False  # A resume or a retry found it erased, so the client has stopped.
         self.is_provisional = False  # The end of the stream was marked as one that may differ from the status.
         self.resume_by_id_probability = 0.0  # Otherwise a resume carries the prompt and its digest.
-        self.has_resume_state = True  # A resume that carries the prompt also carries the token ids.
+        self.has_resume_state = False  # Whether a resume that carries the prompt also carries the token ids.
         self.reports = StatusReports()
         self.handle_tokens: Callable[[SimulatedClient], None] = lambda client: None
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None

@@ -85,7 +85,7 @@ STORE_KINDS = (
     "load_hang",
 )
 FIRST_EXPIRY_SEED = 2_000_000  # From this seed on, requests have priority classes, and expire during the run.
-FIRST_DRAFT_SEED = 3_000_000  # From this seed on, streams have draft tokens.
+FIRST_DRAFT_SEED = 3_000_000  # From this seed on, streams have draft tokens, and resumes carry token ids.
 LOSS_KINDS = ("site_loss", "double_loss", "returning_disk")  # Without other faults, these must need no operator.
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
@@ -128,6 +128,7 @@ class RunShape:
     targets_stores: bool = False  # Faults hit entry nodes, and clients cancel, read, retry and delete more often.
     has_expiry: bool = False
     priorities: tuple[Priority, ...] = ()  # Empty leaves the default.
+    has_resume_state: bool = False  # As in `SimulatedClient`.
 
 
 def scale_delays(compute: ComputeConfig, factor: float) -> ComputeConfig:
@@ -169,7 +170,8 @@ def _choose_draft_shape(seed: int) -> RunShape:
         compute=ComputeConfig(row_ms, row_ms * random.choice((0.1, 1.0)), pass_ms),
         stage=replace(shape.config.stage, max_draft_tokens=random.choice((1, 4, 17, MAX_DRAFT_TOKENS))),
     )
-    return dataclasses.replace(shape, config=config, priorities=random.choice(((), (), tuple(Priority))))
+    priorities = random.choice(((), (), tuple(Priority)))
+    return dataclasses.replace(shape, config=config, priorities=priorities, has_resume_state=True)
 
 
 def _choose_expiry_shape(seed: int) -> RunShape:
