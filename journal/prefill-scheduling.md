@@ -52,3 +52,5 @@ Resumed streams go first, then the fewest remaining positions. The oldest attemp
 gets three of four, except against a resumed stream. The gain of this order by itself was not measured.
 
 The window's target and the queue of prompts changed later: see [backlog.md](backlog.md).
+
+The prompts' share, and the window on links that bind: see [prompt-share.md](prompt-share.md).

@@ -219,3 +219,10 @@ machine. In a profile, 54% was the interpreter, spread thinly, 20% the kernel an
 
 An earlier series gave 5,702; 5,184; 5,399 against 4,453; 4,700; 4,748 for the first two. Writing to only a majority would save two fifths in a
 group of five, but every request would then wait for the slowest of three chosen members, and not for the third fastest of five.
+
+## One key ran twice in a new shard
+
+A shard's first group is created at its first use, from the stores that the node reaches. With a firewall between two other nodes, two
+nodes that reached each other derived different groups, and a key that both received at once ran in each: 22 of 50 keys in the simulator.
+A node now chooses the group again after its prepare round. By then it has the other's announcement, unless their link is much slower
+than that round. None of 50 ran twice. Creating all 64 groups at the start would have the same race while nodes join.

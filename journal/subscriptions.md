@@ -111,3 +111,34 @@ On 160 machines, one pipeline's streams paused for 1.1 s with no hedge. The susp
 lag of the entry nodes, but those had none. The stages' counters showed 600 positions of a prompt in that second. Prompts
 have their own connections, and their chunks counted as progress while that of the tokens awaited a retransmission. A
 chunk now counts only while no token is overdue. The simulated gap fell from 2.2 s, the prompt's length, to under 0.5 s.
+
+## Periodic work of a busy node
+
+On 480 machines, nine entry nodes used 4.6 cores for 8,300 tokens/s. The guess was the request log. `perf` showed 69% of the time in
+the interpreter, 14% in the kernel and 2% in SQLite. The host lost up to 85% of its CPU time, which made sampled profiles useless. So
+`benchmarks/scheduler_scale.py` ran with a profiler whose clock counts calls and returns: 60 pipelines, 9 nodes and 8,100 tokens/s.
+
+| Thousands of profiler events a second on one node | Before | 55f5392 | Change |
+|---|---|---|---|
+| Sending progress to the members | 124 | 43 | With over 50 requests, only the heartbeats carry tokens. |
+| Receiving it from other nodes | 86 | 33 | The same, and no comparison without an overlap. |
+| Checking the followers | 65 | 16 | `heard_at` is a field, and no generator runs. |
+| Saving their progress | 43 | Under 7 | One running driver needs no ranking of reports. |
+| Predicting token times | 88 | 24 | Again only once a cost has changed by 2%. |
+| Tokens | 87 | 88 | |
+| All | 863 | 571 | |
+
+The first change has a cost. If a request's entry node and both ends of its pipeline are lost together, and its client sends no token
+ids, up to 0.5 s of tokens are generated again instead of 0.25 s.
+ENTRY_TABLE
+What remains:
+
+- **2,080 messages a second for 900 tokens.** A node uses 30 pipelines, also on real machines, because a prompt's wait outweighs the home
+  range. Each sends 10 statuses, and a sign of progress every 25 ms. Halving that rate would save an estimated 2%, and delay the
+  detection of a silent fault.
+- **The request log** makes 56 transactions a second, of 1 ms each on its thread. A third are the promises for idempotency keys, which Paxos
+  needs. Sending publications with the next call would save under 2% of the messages, so it was not built.
+- **The disk.** A commit wrote nine pages of 4 KiB: the first page, two of the metadata, two of indexes, and the rows. Updating the
+  metadata in place saves one. That is about 2 MB/s. The other three quarters of the 10 MB/s on real machines were counted for the whole
+  machine, and were not traced. The nodes waited for their disks 1% of the time.
+- **Moves** are considered for every stream ten times a second: 9% of the events.
