@@ -59,7 +59,9 @@ after a fault. Replays, chunk sizes, the links' queues and admission's estimates
 | Tokens/s | 1,497, 1,491, 1,493 | 1,493, 1,482, 1,474 |
 
 The cores bind here: a hop took 240 to 270 µs, 20 cores were busy on average, and each prompt needs eight at once.
-RESULT_TABLE
+So the aim is met in the simulator and missed on this host, where the gap already exceeded 150 ms at a third.
+These runs precede the data path's speed work.
+
 ## Where the slowest prompts wait on 480 machines
 
 From the histories of two runs of c363228 ([time-budget.md](time-budget.md)), with 827 and 916 prompts:

@@ -130,7 +130,17 @@ the interpreter, 14% in the kernel and 2% in SQLite. The host lost up to 85% of 
 
 The first change has a cost. If a request's entry node and both ends of its pipeline are lost together, and its client sends no token
 ids, up to 0.5 s of tokens are generated again instead of 0.25 s.
-ENTRY_TABLE
+
+**A third fewer calls saved far less CPU time.** `entry_cpu.py --pipelines 20 --entries 5 --loaded-entries 3 --idempotency-keys` on four
+cores of a shared host, with and without 55f5392, in three alternating pairs:
+
+| | Without | With |
+|---|---|---|
+| µs of all entry nodes for a token | 303, 340, 344 | 314, 303, 333 |
+| As a multiple of the stages' time, which shows the host's speed | 0.67, 0.65, 0.67 | 0.61, 0.63, 0.61 |
+
+The removed work ran in loops, on warm caches. Each message runs on cold ones, so the count overstates the former.
+
 What remains:
 
 - **2,080 messages a second for 900 tokens.** A node uses 30 pipelines, also on real machines, because a prompt's wait outweighs the home
@@ -141,4 +151,3 @@ What remains:
 - **The disk.** A commit wrote nine pages of 4 KiB: the first page, two of the metadata, two of indexes, and the rows. Updating the
   metadata in place saves one. That is about 2 MB/s. The other three quarters of the 10 MB/s on real machines were counted for the whole
   machine, and were not traced. The nodes waited for their disks 1% of the time.
-- **Moves** are considered for every stream ten times a second: 9% of the events.
