@@ -175,5 +175,44 @@ then got their token within another second or two.
 The questions for real machines: do the larger chunks, the doubled window and the larger prompt share help or hurt on links that bind,
 and does a partition that reaches its machines over seconds still pause streams for over 30 s? 160 stage machines suffice for both.
 
-The question for 60 machines in three sites: do long conversations outlast a site's loss and then the power loss of one and of all entry
-nodes, and did the routing fixes end the moves of queued first turns?
+Three alternating pairs on 160 stage, 9 entry and 3 client machines, with 300 streams. These machines lost 11 to 25% of their time to
+other tenants, and their slowest links carried about 1,000 activations/s.
+
+| | 10d3106 | 3156513 |
+|---|---|---|
+| Tokens/s | 2,369, 2,426, 2,491 | 2,425, 2,580, 2,370 |
+| First token, p50 (s) | 1.43, 1.52, 1.32 | 1.34, 1.25, 1.52 |
+| First token, p99 (s) | 8.3, 12.0, 9.3 | 7.7, 7.1, 7.9 |
+| CPU time for each position and stage (µs) | 339, 339, 317 | 298, 307, 294 |
+| Cores of all entry processes | 2.8, 2.8, 3.0 | 2.9, 2.9, 3.1 |
+| Fault gap: 2 stages killed (s) | 0.43, 1.02, 0.51 | 0.60, 0.52, 0.63 |
+| An entry node killed (s) | 0.44, 0.95, 0.66 | 0.92, 0.77, 0.71 |
+| 16 stages and an entry node paused, 6 s after that kill (s) | 1.44, 2.61, 1.47 | 1.25, 3.45, 3.55 |
+| `verify` | Two pass. One had a prompt without a token 6 s after the load ended. | All pass |
+
+- The first tokens' tail and the hop's cost fell in every pair. Tokens/s did not change.
+- The entry nodes gained nothing. Each uses 0.3 cores for 33 streams, against 0.5 for 100, so most of it does not follow the traffic. A
+  profile of one found no single cause: received frames 31%, writes to clients 11%, the disk's thread 7%, ticks 5% and progress 5% of the
+  time that holds the interpreter's lock. A quarter of the process's time was in the kernel.
+- In the two slow mass losses, some clients stayed on the paused entry node until it was killed 3 s later. The client gives a node whose port
+  is open twice the longest recent stall of any node, and another had just restarted. That is an inference, because the client logs no such
+  decision. A machine that is really gone has no open port. One finished stream also waited those 3 s for its outcome, which was not traced.
+- A random third was cut off for 60 s, once. The larger side's longest gaps were 3.7 s (p50) and at most 4.9 s, and the smaller side's 4.4 and
+  13.8 s. Detection took 3.2 s of that on both sides. `verify` found no violation.
+
+## Three sites, with power losses
+
+The question: do long conversations outlast a site's loss, and then the power loss of one and of all entry nodes? One run of commit 6728029
+on 60 machines, with the sites and the load of the first such run, and `status_clients=2`.
+
+| | Measured |
+|---|---|
+| First turns of 70,000 to 142,000 tokens | 50 to 98 s, and the load generator left one after 120 s. 155 prompts got 429 meanwhile, against about 450. |
+| A first turn's moves for balance | At most one, against up to six |
+| A stage is killed; a site is lost: the longest gap of any stream | 2.5; 2.2 s |
+| A later turn that began while its pipeline lacked a stage | Its first token took 69 s, with 99.7% reuse |
+| All entry nodes lose their power, and are back after about 6 s | `chat` streams paused for up to 14.5 s. Two conversations paused for 28 and 38 s, and two later turns waited 30 and 33 s. |
+| 741 background requests, with cancels and deletes | Every one had a final status, and no answer contradicted an earlier one |
+
+The restarted entry nodes did not know where the conversations had run. They opened them on other pipelines, one of them at another site,
+although the blocks were intact where they had been.
