@@ -96,12 +96,19 @@ ran at once on separate cores, and the two versions alternated (`benchmarks/mode
 The last row may be a loss, or noise: without drafts, those runs ranged from 74 to 95 tokens/s. With the draft model, the
 24 chats reached 1.13 to 1.23 with the fit, and 1.02 to 1.45 without.
 
+Five more runs of the 24 chats, on 4 cores of a shared Xeon, gave 1.05, 1.02, 0.94, 0.69 (with 11% of the CPU time stolen)
+and 0.92. That misses the target of 0.97. In one logged run, 26% of the drafts were accepted at thresholds of 0.26 to 0.38,
+so they gained nothing at best. Beside other streams, a suffix draft now needs twice the odds. In the simulator, that moves
+16 edits from 1.52; 1.32 to 1.57; 1.38, their slowest stream from 0.62 to 0.69, and 4 edits from 1.86 to 1.82. Its effect on
+the real model is unknown: 22 to 39% of the CPU time was stolen from those runs, which gave 0.48, 2.32 and 1.04.
+
 ## A timeout that made drafts a loss
 
 In the same runs, edits with the draft model reached only 0.81 to 1.70. Stage 0 waited for drafts for a lap or 100 ms. A
 draft model that is always right goes on for 31 steps, which take longer. The stream lost the time and the drafts, and its
 lower rate made further steps look cheaper, so it never recovered. The simulator's draft model takes no time, so no test
-showed it. The timeout is now 0.5 s, and each one halves the stream's limit.
+showed it. The timeout is now 0.5 s, and each one halves the stream's limit. On the 4 Xeon cores, edits then reached
+2.93, 2.79 and 2.37 with the draft model, and 1.45, 1.55 and 1.48 with suffixes.
 
 ## Faults
 

@@ -109,7 +109,10 @@ class DraftPlanner:
             return []
         own_count = max(1.0, stream.mean_offered_count)
         counts = stream.mean_draft_count, stream.mean_accepted_count, own_count / (own_count + other_count)
-        return matcher.propose_drafts(offered_count, self.threshold.compute_min_probability(*counts))
+        min_probability = self.threshold.compute_min_probability(*counts)
+        if len(self._streams) > 1:  # Short matches then gain almost nothing, and lose if a row costs more than fitted.
+            min_probability = 2 * min_probability / (1 + min_probability)  # Twice the odds.
+        return matcher.propose_drafts(offered_count, min_probability)
 
     def _count_allowed_drafts(self, attempt: HeadAttempt) -> int:
         """After a fault, an attempt first passes the positions that its predecessor may have had in flight.
