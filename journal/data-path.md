@@ -156,3 +156,111 @@ Without sockets and in a tight loop, a decode hop executes 1,400 bytecodes and t
 to 56 µs between real system calls, to which a write adds 18 to 31 and a read 8 to 16. Two experiments bound what less
 Python could save. Bypassing the scheduler and the device for decode, with a second copy of the checks, saved 7% of the CPU.
 Neither sealing nor copying KV blocks saved 7% more. Neither was kept.
+
+## Third pass: toward 0.65 of release 0.4.3
+
+The targets were 0.65 of 0.4.3's CPU time for a hop in `chat`, and 0.65 of the bare AES-GCM ring's tokens/s without delays.
+**The first is missed, at 0.95, and the second holds only on a machine where 0.4.3 nearly met it.** The profile is flat, and more than half of a hop moves bytes through cold caches.
+
+### Method
+
+`benchmarks/hop_cost.py` gives each checkout a cluster and sends all the same requests, whose texts must be equal. Its `chat` case has the
+workload's mean lengths. The first version loaded the clusters in turn, and identical work then differed by 10 to 20% between rounds, even
+on a machine that ran nothing else. That hid every change, and wasted one series. Clusters that work at once on the same cores meet the same noise.
+
+The *Intel* machine (model 207, Python 3.11.7 without PGO) was shared, and lost between 0 and 90% of its time to other tenants.
+The *AMD* machine had 32 cores and ran nothing else. Ratios are medians of those within each round, with their range. They include the entry nodes.
+
+### Results
+
+Commit 4b99e55 against release 0.4.3. 10d3106 is where this pass began.
+
+| CPU time for a hop | 0.4.3 | 10d3106 | 4b99e55 | Its middle stages | Machine, rounds |
+|---|---|---|---|---|---|
+| `chat` | 238 µs | 1.02 (1.01-1.05) | 0.96 (0.94-0.99) | 0.92 | AMD, 5 |
+| `chat` | 156 µs | | 0.95 (0.93-1.00) | 0.91 | Intel, 6 |
+| `decode` | 541 µs | 1.09 (1.06-1.10) | 0.99 (0.95-1.01) | 0.91 | AMD, 5 |
+| `prefill` | 141 µs | 1.03 (1.01-1.05) | 0.89 (0.86-0.89) | 0.88 | AMD, 5 |
+| `decode-no-delay`, in turn | 211 µs | 1.05 (0.82-1.17) | 0.94 (0.83-1.03) | 0.93 | AMD, 8 |
+| The same | 190 µs | | 1.10 (0.84-1.14) | 1.06 | Intel with heavy steal, 5 |
+
+Without delays, the AMD machine made 4,055 to 4,852 tokens/s, or 0.65 (0.52-0.67) of the bare ring in the same round. But 0.4.3 made 0.58 (0.50-0.64) there, not the
+0.42 from which the target was set, so the gain is about a tenth where a half was asked. On four Intel cores with heavy steal both made about 0.57.
+
+The three entry nodes of this one pipeline use a fifth more than those of 0.4.3. Their traces show more periodic work for the request log.
+
+### Each change by itself
+
+Middle stages in `chat`, each against the row above. A difference under 2% is unresolved. The AMD series ran 12 clusters at once and saturated the cores.
+
+| Change | Commit | Intel, 3 stages, 6 rounds | AMD, 8 stages, 12 rounds |
+|---|---|---|---|
+| Buffers in size classes and aligned, and a chunk in one read | a17b62e | 0.96 | 1.00 |
+| The cost is fitted from one routine pass in 8 | 7cd151e | 0.98 with the next | 0.99 |
+| The timer's descriptor is not read if it is set again | 21e5f6c | | 0.97 |
+| The decode lane is pulled at the end of a pass | 4929e6e | 0.97 | 1.02 |
+| Aligned synthetic weights, and stage 0 embeds into the frame's buffer | b76e9ce | 0.98; stage 0: 0.93 | 1.00; stage 0: 0.92 |
+| Chunks of 16 positions instead of 8 | 435797f | 0.99, with 8 stages | 0.99; `prefill` on Intel: 0.94 |
+| Less work in the worker, the queue and the device | b36a51f | 0.99 with the previous | 0.98 |
+| Fewer acknowledgements on a fast link | Not kept | 0.97 | 1.01 |
+
+Pulling cut a busy stage's sleeps from 1,616 to 936 for 800 tokens. It does nothing on saturated cores, where a process rarely sleeps.
+The acknowledgements stay, because their gain is unresolved and the window's estimator needs them on the links that bind.
+
+**A possible cost.** In the saturated series, every commit from a17b62e on made 124 to 127 tokens/s, against 136 to 139 before it. With spare cores the
+difference was 0 to 5% in `chat`, and none in `decode`. The cause was not isolated. A whole chunk is now read and decrypted before a timer can run.
+
+### The KV copies
+
+On 480 machines a hop had cost 6 to 7% more than in 0.4.3, and five copies instead of two were suspected. Six pipelines of 3 stages, AMD, 12 rounds:
+
+| | Against 0.4.3 |
+|---|---|
+| 10d3106, limited to two copies | 1.024 (1.01-1.04) |
+| 10d3106 | 1.058 (1.04-1.08) |
+| b76e9ce | 1.027 (1.01-1.05) |
+| 7f4aaad, which defers the further copies | 1.022 (1.01-1.03) |
+
+So the copies explain 3.4 of the 5.8 points. Every standby got a frame each 50 ms during a prompt. Now only the first does, and the others get the blocks at the usual
+interval, and as early as before when the prompt ends. For a prompt of 1 s, as between machines, the simulator counts 8 frames instead of 16 for each.
+A prompt took only 0.26 s here, and the gain is unresolved. Reading 15 cgroup files each second was about another 1%. Since 7c550aa, groups without a limit need a third of them.
+
+### Where a hop's time goes now
+
+Timers around the handlers of a middle stage, in one round of `chat` on the Intel machine: 750 tokens, 3,550 prompt positions, 666 ms.
+The timers add about 5%. The last column is the same step in a tight loop.
+
+| µs | A token | A position of a chunk of 16 | Warm |
+|---|---|---|---|
+| Read the socket | 39 | About 10, in the event loop | 11 with the write |
+| Decrypt, and dispatch the frame | 53 | 14 | 6.1 |
+| Transform | 47 | 21 | 6.6 |
+| Encode and encrypt | 51 | 13 | 6.1 |
+| Write the socket | 39 | 17 | |
+| **Sum of these** | **229** | **75** | **30** |
+| Check, queue, fence and statistics | 92 | 9 | |
+| The device's timer | 32 | 1 | |
+| Acknowledgements | | About 8 | |
+
+Sealing KV blocks takes 2% of the round, heartbeats 1.4%, and the other timers and gossip 1.2%. Stage 0 takes 744 ms, and the last stage a sixth less than a middle one.
+
+**The floor.** The first five rows alone are 102 µs for a hop of this mix. The bare Python rings agree: 220 µs for a token after a sleep of 5 ms
+and 62 µs for a prompt position, or 90 µs. Entry nodes add 15 to 25 µs. So a stage with no scheduler, fence, window or KV cache would cost 0.67 to 0.81 of
+0.4.3's 156 µs. The target is below that. It needs fewer passes over the bytes, or no interpreter.
+
+**The interpreter.** A decode hop executes about 2,400 bytecodes in 65 calls, and no function has over 6% of them. One takes about 55 ns here,
+also without delays. Removing every forwarding layer that could go without a second copy of the checks would save about 400, or 4% of `chat`.
+
+### What failed, or was not built
+
+- **Huge pages** for the interpreter's heap and the buffers (`MADV_COLLAPSE` after the imports) saved 7, 4 and 0 to 4% in three series, and for the
+  buffers alone 1 to 2%. But the collapse took 0.6 to 3.4 s in this virtual machine and stopped the event loop for up to 1.2 s, and one huge page fault took 49 ms.
+  A pause costs more than that gain. The code was not committed.
+- **Integer sequence slots.** Decoding a header, finding its sequence and encoding it again takes 1.4 µs with the attempt's id, and no less with
+  an integer. That is under 2% of a hop even when cold, so slots would only add a table that both ends must agree on.
+- **A channel object for each epoch,** past the actor's dispatch, would skip about 130 bytecodes. The lane's end became a small class
+  (`links/decode_input.py`), and frames still pass the one path that tests intercept.
+- **Pulling prompt chunks** was not built. A chunk that waits in the socket delays its acknowledgement, so the window would take a busy device for a slow link.
+- **A pool of 32 MiB** for each size class, instead of 6, changed nothing (1.02 of the CPU time).
+- **One read of 1 MiB** for every connection let five frames of a backlog pass before any timer. A read now has room for the connection's latest frame.
+- **Wrong guess:** the per-call profile put the cost fit at a tenth of a decode hop, and the buffer pool at 4%. The profiler's own cost inflates small calls.

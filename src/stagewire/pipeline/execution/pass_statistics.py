@@ -15,7 +15,7 @@ MAX_ROUTINE_RATIO = 1.5  # To the prediction. A slower pass is always a sample, 
 class PassStatistics:
     """A routine pass has the token count and the position count of the previous sample, and no unusual duration.
 
-    Fitting each of them would cost a tenth of a hop.
+    Only some of them are fitted, which saves CPU time.
     """
 
     def __init__(self, clock: Clock) -> None:
