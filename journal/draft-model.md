@@ -1,7 +1,7 @@
 # The draft model, and the cost of checking drafts
 
 Suffix drafts give chat 1.1 tokens for each lap. SmolLM2-135M guesses 70% of SmolLM2-1.7B's greedy chat tokens, so it
-should give about 3. This entry covers the model's side.
+should give about 3. This entry covers the model's side. [speculation.md](speculation.md) covers the pipeline's.
 
 Unless stated otherwise, times are from 5 cores of a Xeon with AMX, with `int8` weights. Other tenants took up to 85% of
 that machine's CPU time in bursts, so kernel variants alternate every few milliseconds in one process.
@@ -85,3 +85,36 @@ small steps.
   share of the time.
 - A hung step would have cost every later token the first stage's timeout. After one cancelled request, later ones now
   end at once until the thread goes on.
+
+## Through HTTP
+
+`benchmarks/model_drafts.py`, with SmolLM2-1.7B in 4 stages that share the cores, `int8` against Q8_0, and prompts that
+played no part above. The servers take turns at each prompt. All of stagewire's texts were equal with and without drafts.
+
+| Xeon, one 300 ms link, temperature 0, 128 tokens | Stolen CPU time | 0.4.3, tokens/s | With the draft model | Ratio |
+|---|---|---|---|---|
+| Chat (target 2.5) | 34%; 3%; 3% | 1.8; 2.9; 2.9 | 4.4; 7.0; 6.9 | 2.41; 2.41; 2.39 |
+| Code edits (target 5) | 47%; 2%; 0% | 1.8; 2.9; 2.9 | 5.5; 24.9; 23.7 | 3.02; 8.50; 8.17 |
+
+Chat's limit is the acceptance: at 70%, a lap gives at most 3.3 tokens, and the replay above 2.9 times the speed. More
+needs a better draft model, or a tree of drafts, which needs attention masks. Temperature 0.7 was not measured here.
+
+| Tokens/s without a link | Stolen | llama.cpp | With its own drafts | stagewire | Ratio to the first |
+|---|---|---|---|---|---|
+| 4 cores of an EPYC with AVX2: chat, 0 | 4%; 2% | 13.7; 11.8 | 12.5; 10.1 | 17.1; 14.6 | 1.25; 1.23 |
+| Chat, 0.7 | 2% | 11.2 | 9.2 | 15.2 | 1.35 |
+| Edits, 0 and 0.7 | 2% | 9.3 and 9.6 | 13.6 and 11.1 | 12.3 and 10.9 | 1.32 and 1.13 |
+| Xeon: chat, 0 and 0.7 | 32% and 15% | 8.0 and 15.2 | 10.6 and 16.3 | 43.1 and 38.1 | |
+| Edits, 0 and 0.7 | 20% and 47% | 12.9 and 3.4 | 35.4 and 15.6 | 78.2 and 27.2 | |
+
+The targets of 2 for chat and 3 for edits are not shown.
+
+- No row has three runs. The EPYC ran several comparisons at once, and its runs reached their time limit.
+- The Xeon's ratios of 2.5 to 8 are no result, because llama.cpp loses far more from stolen time than stagewire does. On
+  that CPU, the replay predicts 1.8 to 2.0 times stagewire's own speed without drafts for chat.
+- The EPYC's rows precede e73cfcc. Until then, stage 0 cancelled drafts after 100 ms, which is about 10 steps there, so
+  most edits lost both the time and the drafts. Without 8-bit dot products, a further row probably also costs more.
+- llama.cpp's drafts are `llama-draft` for the EPYC's chat, and `llama-both` elsewhere. Their options were not tuned.
+
+Where drafts do not help, one run on the EPYC gave 0.96 of the speed without drafts at temperature 2, and 1.00 for 24
+streams. An earlier one gave 0.94 at temperature 2, where suffix drafts alone gave 0.96. The target is 0.97.
