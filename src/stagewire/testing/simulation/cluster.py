@@ -166,10 +166,10 @@ class SimulatedCluster:
                 return stage
         raise LookupError(f"no live stage holds {name}")
 
-    def is_ready(self, pipeline_count: int) -> bool:
+    def is_ready(self, pipeline_count: int, draining_entries: Sequence[EntryMachine] = ()) -> bool:
         return all(
             entry.is_started
-            and entry.node.service.check_health() is None
+            and entry.node.service.check_health() == ("draining" if entry in draining_entries else None)
             and sum(summary.ready for summary in entry.node.dispatcher.describe_pipelines()) >= pipeline_count
             for entry in self.entries
         )

@@ -154,7 +154,7 @@ class SeededRun:
         self._workload.submit_request()
         if self.shape.fault_weights.keys() != set(LOSS_KINDS):
             self._world.call_later(_OPERATOR_INTERVAL_S, self._forget_lost_stores)
-        self._wait_for_no_violation(self._find_missing_pipelines, checks.RESUME_DEADLINE_S)
+        self._wait_until_ready(healed_at)
         self._world.run_until(lambda: self._have_streams_stopped(healed_at), _COMPLETION_TIMEOUT_S, _CHECK_INTERVAL_S)
         for client in self._workload.detached_clients:
             self._finish_detached_request(client)
@@ -187,6 +187,27 @@ class SeededRun:
     def _wait_for_no_violation(self, find_violations: Callable[[], list[str]], timeout_s: float) -> None:
         if not self._world.run_until(lambda: self._violations or not find_violations(), timeout_s, _CHECK_INTERVAL_S):
             self._violations += find_violations()
+
+    def _wait_until_ready(self, healed_at: float) -> None:
+        """`stagewire drain` waits for its node's streams, so the deadline of that node alone starts when they end."""
+        world, timeout_s = self._world, checks.RESUME_DEADLINE_S
+        find_violations = self._find_missing_pipelines
+        if world.run_until(lambda: self._violations or not find_violations(), timeout_s, _CHECK_INTERVAL_S):
+            return
+        waiting = self._list_entries_that_drain_streams()
+        if not (waiting and self.cluster.is_ready(self.shape.pipeline_count, waiting)):
+            self._violations += find_violations()
+            return
+        world.run_until(
+            lambda: not self._list_entries_that_drain_streams() or self._have_streams_stopped(healed_at),
+            _COMPLETION_TIMEOUT_S,
+            _CHECK_INTERVAL_S,
+        )
+        self._wait_for_no_violation(find_violations, timeout_s)
+
+    def _list_entries_that_drain_streams(self) -> list[EntryMachine]:
+        serving = [client.entry for client in self._get_attached_clients() if not client.is_finished]
+        return [entry for entry in self.cluster.entries if entry.is_draining and entry in serving]
 
     def _find_missing_pipelines(self) -> list[str]:
         if self.cluster.is_ready(self.shape.pipeline_count):
