@@ -216,3 +216,8 @@ on 60 machines, with the sites and the load of the first such run, and `status_c
 
 The restarted entry nodes did not know where the conversations had run. They opened them on other pipelines, one of them at another site,
 although the blocks were intact where they had been.
+
+## 480 machines, with drafts and the new data path
+
+The questions: does the partition that failed `verify` at this size now pass, and do the first tokens and the hop's cost hold against 0.4.3?
+Gossip, regrouping and the entry nodes' load all grow with the size, so 160 machines did not answer them.
