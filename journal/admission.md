@@ -1,5 +1,7 @@
 # Fair admission
 
+Partly superseded by [priority-classes.md](priority-classes.md).
+
 ## Problem
 
 Under overload, first come, first served gives capacity to whoever sends most. A fixed quota per user leaves capacity

@@ -1,5 +1,7 @@
 # Agreed outcomes
 
+Superseded by [request-log-groups.md](request-log-groups.md).
+
 ## Problem
 
 Any node could write an outcome, and copies merged by rank. So a cancel became `completed`, a failure returned to

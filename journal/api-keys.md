@@ -57,7 +57,7 @@ read the RSS of a different entry node than the one that served the clients.
 
 The first drain cancelled handshakes in progress, and hung in one test run of three: a connection that is cancelled
 during its setup registers itself and is apparently never reported as lost. The drain now lets handshakes finish.
-A second cause is in [proxy-drain-unread-response.md](proxy-drain-unread-response.md).
+A second cause is in [proxy drain unread response](client-bugs.md#the-proxys-drain-waited-for-ever-for-a-client-that-had-stopped-reading).
 
 ## Reloading 12,000 keys
 

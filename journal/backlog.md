@@ -1,5 +1,7 @@
 # Where prompts wait
 
+Partly superseded by [scheduler.md](scheduler.md).
+
 ## Problem
 
 On 480 one-core machines, 149 `chat` streams waited over 30 s for a first token, and the cluster made 55% of its link

@@ -1,5 +1,7 @@
 # Output limits and item references
 
+Its output limits are superseded by [kv-tiers.md](kv-tiers.md).
+
 ## Output limits
 
 Continue sends `max_tokens: 4096`, which the synthetic model's limit of 512 refused. A real model now accepts the rest
@@ -31,4 +33,4 @@ item in the body before parsing it. Ids of structured items were hashes, and now
 is needed. A turn costs one lookup for each earlier answer, 16 at a time.
 
 A repeated POST with an `Idempotency-Key` at first got 400 if a reference had expired since. That is
-[fixed](accepted-retry-refused.md).
+[fixed](requests-bugs.md#the-retry-of-an-accepted-request-was-refused).

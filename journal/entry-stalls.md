@@ -1,5 +1,7 @@
 # Slow entry nodes create no work
 
+Partly superseded by [drivers-on-groups.md](drivers-on-groups.md).
+
 ## Problem
 
 On a saturated host with no fault, 0.3.0 made 9,000 takeovers. Reading the code gave six loops:

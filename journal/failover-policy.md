@@ -1,5 +1,7 @@
 # When to move a stream
 
+Superseded by [scheduler.md](scheduler.md).
+
 Each rule in `entry/failover.py` and `entry/router.py` answers a failure that a run showed.
 
 **Copies that never arrived.** In the first simulated kill, 0.4 s after start-up, the gap was 280 ms and both streams

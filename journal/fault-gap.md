@@ -112,7 +112,7 @@ These ran afterwards on 835e80f (the same source), without the baseline, and bro
   against 608 and 620.
 - **`hedge-relay`** made 178 tokens/s, rejected 247 of 398 requests, and had waits of up to 1.8 s.
 - **`distant-replacement`** passed once, on stage 7. The first series missed on stage 3; see
-  [distant-replacement.md](distant-replacement.md).
+  [distant replacement](membership-bugs.md#a-replacement-behind-a-long-link).
 - **`regroup`** took 7.2 s at 9e3c4b4, but its gap was 4.0 s, probably where a stream lost its standby too.
 - `overload` gave 90.7% and `hedge-relay` 0.7% at 68eced0, one run each on a shared machine. `long-context` gave 369 ms
   there. `two-sites` and `hedge-cpu` have no result in the second series.

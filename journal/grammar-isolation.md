@@ -18,7 +18,7 @@ also ended accepted requests: 500 optional properties need 2,007 items in a row,
   and only llguidance's limit of 250,000 states for each matcher bounds them.
 - API keys take turns on the entry node's parser thread. The compiler yields the GIL about every half millisecond.
 
-These budgets missed some work, so compilation has since moved to [a child process](schema-blocked-parser.md).
+These budgets missed some work, so compilation has since moved to [a child process](schema-bugs.md#one-schema-blocked-other-users-requests).
 
 Wrong guesses: that each consumed token gets fresh fuel (it uses what the last mask left, so a replay in one call failed),
 and that consuming releases the GIL (that call held it for 220 ms). A replay now computes a mask every 16 tokens and yields

@@ -19,7 +19,7 @@
 0.8 s). Its successor sets `token_interval_target_s` and has the same limit.
 
 `test_value_is_copied_if_and_only_if_the_schema_allows_it` accepts any key order where an undeclared key precedes a
-required one. Lifting the rule behind that [gave wrong tool arguments](schema-changed-values.md).
+required one. Lifting the rule behind that [gave wrong tool arguments](schema-bugs.md#a-schema-changed-valid-values).
 
 `test_links_that_turn_slow_are_regrouped_through_live_migration` is restored, and expected to fail. The survey that slow traffic
 used to start [created work on saturated cores](slowness-in-the-control-plane.md), which a probe cannot tell from slow links.

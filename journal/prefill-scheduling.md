@@ -1,5 +1,7 @@
 # Prefill order, window and striping
 
+Partly superseded by [scheduler.md](scheduler.md).
+
 ## Problem
 
 Stage 0 fed one chunk of each prompt in turn into a fixed 24 MiB window, and a sequence used one TCP connection. On links

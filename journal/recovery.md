@@ -81,7 +81,7 @@ for 8,900 positions, so that is about the limit of the 30 s promise at this KV s
 Retained activations never win clearly. They save three quarters of the recomputation, but not time, and they tie the
 streams to the broken pipeline.
 
-Later work on these two cases is in [large-kv.md](large-kv.md) and [distant-replacement.md](distant-replacement.md).
+Later work on these two cases is in [large-kv.md](large-kv.md) and [distant replacement](membership-bugs.md#a-replacement-behind-a-long-link).
 
 ## Wrong guesses
 

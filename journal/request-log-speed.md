@@ -1,5 +1,7 @@
 # The cost of the request log
 
+Its protocol is superseded by [request-log-groups.md](request-log-groups.md).
+
 ## Problem
 
 One entry node must accept 1,000 prompts/s, stream 30,000 tokens/s, and stay fast with a million retained requests.

@@ -2,7 +2,7 @@
 
 On 480 machines, a random third was cut off. Five clients resumed at an entry node that reached no copy of their tokens. It
 rebuilt each request from the POST, and generated up to 318 tokens again, one lap each. Two clients waited 34 and 58 s.
-This supersedes "What remains" in [regenerated-tokens.md](regenerated-tokens.md).
+This supersedes "What remains" in [regenerated tokens](requests-bugs.md#a-client-waited-while-its-own-tokens-were-generated-again).
 
 The client is the only party that is sure to be there, so it keeps the ids. Stored answers, other readers and the prefix cache then
 depend on what it returns.

@@ -54,7 +54,7 @@ with 8 schemas and 6 forced calls, none with `additionalProperties`, at temperat
 
 The chosen rule has a price too, as in 0.3.0: without those keywords, a model that would begin with an undeclared key must
 begin with a declared one, and may give it the other's value. Line breaks were later
-[removed](schema-changed-values.md).
+[removed](schema-bugs.md#a-schema-changed-valid-values).
 
 Tools of 12 properties, on a loaded machine, one run:
 

@@ -1,5 +1,7 @@
 # The stall timer and the wait at a takeover
 
+Partly superseded by [takeover-attach.md](takeover-attach.md).
+
 ## Stall timer
 
 Simulator, two entry nodes, no stage, and a client that resumes at the other node. Time to `stage_unavailable`:

@@ -1,7 +1,7 @@
 """Tells the model the required keys of an object that allows other keys.
 
 The grammar lets those come first, so a model that does not know the required keys would answer in its own. See
-journal/schema-changed-values.md.
+journal/schema-bugs.md#a-schema-changed-valid-values.
 """
 
 import json
