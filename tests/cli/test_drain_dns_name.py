@@ -47,13 +47,13 @@ async def open_node(address):
 async def test_name_of_two_nodes_is_refused(port):
     async with open_node(f"127.0.0.1:{port}") as first, open_node(f"127.0.0.2:{port}") as second:
         with pytest.raises(UsageError, match=f"2 nodes: give one of 127.0.0.1:{port}, 127.0.0.2:{port}"):
-            await _drain_node(f"nodes.test:{port}", [])
+            await _drain_node(f"nodes.test:{port}", [], None)
         assert not first.control.drain_requested.is_set() and not second.control.drain_requested.is_set()
 
 
 async def test_name_with_an_unused_address_drains_its_node(port):
     async with open_node(f"127.0.0.1:{port}") as node:
-        command = asyncio.create_task(_drain_node(f"nodes.test:{port}", []))
+        command = asyncio.create_task(_drain_node(f"nodes.test:{port}", [], None))
         await node.control.drain_requested.wait()
         node.control.report_drain_finished()
     await command
