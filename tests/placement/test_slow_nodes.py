@@ -118,7 +118,7 @@ def test_slow_stage_without_a_spare_is_named_on_every_entry_node(fault):
         cluster.wait_until(lambda: get_advertisement(slow).slowness, 15)
         cluster.world.run_for(1)
         for view in map(cluster.get_view, range(3)):
-            (problem,) = [problem for problem in view.problems if "slow" in problem.message]
+            (problem,) = [problem for problem in view.problems if "slow node" in problem.message]
             assert (view.health, problem.severity) == ("degraded", "warning")
             assert f"{get_name(slow)} at {slow.process.address}" in problem.message
         if fault != "stuttering":

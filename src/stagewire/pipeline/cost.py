@@ -147,10 +147,11 @@ class PipelineCost(msgspec.Struct, array_like=True):
 
     def get_min_chunk_size(self) -> float:
         """Return the positions of a frame that repays its system calls, or fewer if a user would notice their time."""
-        # A token may wait for two frames on each link.
+        # A token may wait for two frames on each link. On saturated cores, smaller frames would only add work (S8).
         link_size = max(NOTICEABLE_DELAY_S / 4, self.ring_time_s) / 4 / max(self.slowest_link_s, FRAME_OVERHEAD_S)
         device_size = NOTICEABLE_DELAY_S / 4 / self.slowest.position_s
-        return min(MAX_POOLED_BYTES / self.activation_bytes, link_size, device_size, BLOCK_POSITIONS)
+        frame_bytes = EFFICIENT_FRAME_BYTES * max(1.0, (self.ring_time_s - self.min_ring_time_s) / NOTICEABLE_DELAY_S)
+        return min(frame_bytes / self.activation_bytes, link_size, device_size, BLOCK_POSITIONS)
 
     def predict_position_time(self, stream_count: int = 0, context_count: float = 0.0) -> float:
         """Return the seconds between two prompt positions, beside `stream_count` decoding streams."""

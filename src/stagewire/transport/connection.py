@@ -9,7 +9,6 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import cast
 
-from stagewire.transport.buffers import MAX_POOLED_BYTES
 from stagewire.transport.frames import FRAME_KEY_BYTES, FrameDecoder, FrameEncoder
 from stagewire.transport.interface import (
     Address,
@@ -27,9 +26,8 @@ from stagewire.transport.tls import TlsSession
 HANDSHAKE_TIMEOUT_S = 6.0  # Three round trips of 400 ms, and time for several retransmissions.
 LINGER_TIMEOUT_S = 10.0
 
-# A frame that one read returns whole is decrypted without a copy. So a read has room for the connection's latest frame.
-_MIN_READ_BYTES = 2**18
-_READ_MARGIN_BYTES = 2**12
+# A frame that fits is decrypted without a copy. A larger read delays timers and tokens: see journal/data-path.md.
+_RECEIVE_BUFFER_BYTES = 260 * 2**10
 _LARGE_READ_BYTES = 128 * 2**10
 _CLOSE_REASONS = {
     RejectionReason.WRONG_RECIPIENT: CloseReason.WRONG_RECIPIENT,
@@ -53,7 +51,7 @@ class StreamEndpoint:
     acceptors: dict[str, ConnectionAcceptor] = field(default_factory=dict)
     connections: dict["StreamConnection", None] = field(default_factory=dict)
     unauthenticated_connections: dict["StreamConnection", None] = field(default_factory=dict)  # Inbound, oldest first.
-    receive_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(MAX_POOLED_BYTES)))
+    receive_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(_RECEIVE_BUFFER_BYTES)))
 
 
 class StreamConnection(asyncio.BufferedProtocol, ABC):
@@ -75,7 +73,6 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self._decoder: FrameDecoder | None = None  # From the peer's hello until the connection closes.
         self._queued_frames: list[Buffer] = []  # Frames that wait for the local hello.
         self._queued_bytes = 0
-        self._receive_buffer = endpoint.receive_buffer[: _MIN_READ_BYTES + _READ_MARGIN_BYTES]
         self._pull_socket: socket.socket | None = None  # The event loop cannot read on demand.
         self._is_pulled = False
         self._is_hello_sent = False
@@ -172,13 +169,13 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._decoder is None or self._decoder.unfilled is None:
-            return self._receive_buffer
+            return self._endpoint.receive_buffer
         return self._decoder.unfilled
 
     def buffer_updated(self, nbytes: int) -> None:
         decoder = self._decoder
-        if nbytes >= _LARGE_READ_BYTES:
-            self._prepare_next_read(nbytes)
+        if nbytes >= _LARGE_READ_BYTES and nbytes == len(self.get_buffer(-1)):
+            self._defer_next_read()
         try:
             if decoder is None:
                 self._advance_handshake(self._endpoint.receive_buffer[:nbytes])
@@ -204,14 +201,11 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
     def _handle_hello(self, encoded_hello: bytes) -> None:
         """Process the peer's hello. Raises `ProtocolError` to reject the connection."""
 
-    def _prepare_next_read(self, byte_count: int) -> None:
+    def _defer_next_read(self) -> None:
         """Let timers and other connections run. After a read that fills its buffer, uvloop makes up to 31 more."""
-        if byte_count == len(self.get_buffer(-1)) and self._transport is not None and not self._transport.is_closing():
+        if self._transport is not None and not self._transport.is_closing():
             self._transport.pause_reading()
             self._loop.call_soon(self._resume_reading)
-        if self._decoder is not None:
-            size = max(self._decoder.frame_bytes, _MIN_READ_BYTES) + _READ_MARGIN_BYTES
-            self._receive_buffer = self._endpoint.receive_buffer[:size]
 
     def _resume_reading(self) -> None:
         self.set_pulled(self._is_pulled)

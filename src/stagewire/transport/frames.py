@@ -82,7 +82,6 @@ class FrameDecoder(_FrameCipher):
     def __init__(self, key: bytes, callback: FrameCallback, handle_key_proofs: Callable[[bytes], None]) -> None:
         super().__init__(key)
         self.unfilled: memoryview | None = None
-        self.frame_bytes = 0  # Of the latest frame whose prefix has arrived.
         self._incomplete_frame: memoryview | None = None
         self._callback = callback
         self._handle_key_proofs = handle_key_proofs
@@ -119,7 +118,6 @@ class FrameDecoder(_FrameCipher):
         if size > MAX_FRAME_BYTES:
             raise ProtocolError(RejectionReason.FRAME_TOO_LARGE, f"a frame exceeds {MAX_FRAME_BYTES} bytes")
         frame_size: int = size + _OVERHEAD_BYTES
-        self.frame_bytes = frame_size
         if len(data) < frame_size:
             return self._store_fragment(data, frame_size)
         nonce = self._take_nonce(frame_size)
