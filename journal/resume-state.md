@@ -29,3 +29,8 @@ depend on what it returns.
 
 The stages' token archive stays, for clients that resume by id. `with_both_ends` in `tests/pipeline/test_token_recovery.py` now
 passes, and `tests/api/test_resume_state.py` has the forgeries.
+
+## The pipeline in the state
+
+A piece also names the pipeline and its epoch when they change, in about 14 bytes. A node uses them only if no member reports a
+pipeline. [The bug](scheduler-bugs.md#long-contexts-ran-away-from-their-kv-blocks) has the numbers.

@@ -408,3 +408,27 @@ and admission. An incomplete or wrong stream fails the latter. Its `node_cpu_sha
   than stages is measured from the return of its first chunk.
 - **Test:** `tests/pipeline/test_prefill_rate.py`
 - **Cost:** After a gap in the backlog, a slowdown shows in the rate one round trip later.
+
+## Long contexts ran away from their KV blocks
+
+- **Found by:** [60 machines in three sites](time-budget.md#three-sites-with-power-losses). After all entry nodes lost their power,
+  streams of 118,000 and 98,000 tokens opened on other pipelines, and paused for 28 and 38 s. Three later turns left their pipelines too.
+- **Test:** `tests/pipeline/test_locations.py` reproduces three causes, with 4,300 tokens and sites that are 100 ms apart. The times below are
+  virtual, from one run each. The real logs name no standby and no fetch, so they do not show which cause hit which request.
+
+| Cause | Fix | Before | After |
+|---|---|---|---|
+| Neither the saved progress nor the resume state named the pipeline. | Both do, with its epoch, so the takeover is an ordinary one. | 19.4 and 21.5 s | 0.6 s |
+| An announced prefix called its first standby complete, while a copy of 40 s had just begun. | The prefix names its request, which stays in the status's `uncopied_request_ids` until the copy ends. | 20.9 s | 1.0 s |
+| A fetch was priced as one within the site if a broken pipeline there, or an incomplete copy, was among the locations. | Only responsive pipelines with all blocks count, if there are any. | 5.7 s | 1.2 s |
+
+- **The pipeline alone gained nothing** (19.6 and 21.5 s). A new node hears from its own site first, and routed the stream before any other
+  pipeline had reported. The real node took its first request over 0.1 s after its start. A takeover now waits up to 2 s after the
+  node's first pipeline for a status of its own one, if the registry names that one's first stage.
+- **The resume state alone was not enough.** A restarted member took the request over as an orphan, 50 ms before the client's node did, and
+  opened it elsewhere. The saved progress alone does not help a node that reaches no member.
+- **Not done:** Announcing a standby as incomplete for good. After the loss of its pipeline, a conversation would then have avoided its only copy.
+- **Wrong guess:** That a fetch has one connection's window. It is striped over the same connections as a prompt's chunks. At 31 MB/s, 900 MB take
+  29 s anyway. Another long fetch may have shared the link during the 65 s, which was not verified.
+- **Open:** The turn that waited 69 s lost part of its pipeline, and the pipeline that it hedged to was replaying 98,000 tokens. It moved back after 3 s.
+  `Stream._add_location` counts a prompt's new location as complete while it still fetches, which makes such a return look free. Not reproduced.

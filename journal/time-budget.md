@@ -215,7 +215,8 @@ on 60 machines, with the sites and the load of the first such run, and `status_c
 | 741 background requests, with cancels and deletes | Every one had a final status, and no answer contradicted an earlier one |
 
 The restarted entry nodes did not know where the conversations had run. They opened them on other pipelines, one of them at another site,
-although the blocks were intact where they had been.
+although the blocks were intact where they had been. The causes are in
+[the scheduler's bugs](scheduler-bugs.md#long-contexts-ran-away-from-their-kv-blocks).
 
 ## 480 machines, with drafts and the new data path
 

@@ -62,6 +62,18 @@ async def test_state_has_the_log_probabilities_and_stops_growing_at_its_limit(ap
     assert (tokens.token_ids, tokens.logprobs) == ([1, 2], [b"\n\n", b""])
 
 
+async def test_state_names_the_latest_pipeline_and_repeats_none(api):
+    await send_prompt(api)
+    request = api.service.submissions.get_nowait()
+    codec, parser = resume_state.ResumeStateCodec(lambda: ClusterKeys((b"key",))), EventParser()
+    signer = codec.create_signer({HEADER: "0"}, request)
+    for count, placement in enumerate([(3, 7), (3, 7), (0, 9), (0, None)], 1):
+        request.pipeline, request.epoch = placement
+        parser.parse_chunk(signer.render_frame(count))
+    tokens = codec.decode_state(state := parser.get_resume_state(), request.record.request_id, request.digest)
+    assert (tokens.token_ids, tokens.pipeline, tokens.epoch, state.count(b"@")) == (request.token_ids[:4], 0, 9, 2)
+
+
 @pytest.mark.parametrize("change", ["token", "appended", "removed", "other_request", "garbage", "cluster_key"])
 async def test_state_that_was_not_issued_for_the_request_is_ignored(api, change):
     original = await send_prompt(api)

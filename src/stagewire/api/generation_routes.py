@@ -46,7 +46,7 @@ from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import ServedModel
 from stagewire.entry.tenancy.quotas import Quotas
 from stagewire.entry.tenancy.request_service import RecordBuilder
-from stagewire.entry.token_range import TokenRange
+from stagewire.entry.token_range import ClientTokens
 from stagewire.pipeline.messages import is_private_namespace
 
 _KEY_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
@@ -72,7 +72,7 @@ class _Submission(NamedTuple):
     record: RequestRecord | None  # None for a resume.
     rebuild_record: RecordBuilder | None = None
     segments: PromptSegments | None = None  # If set, it has the request's namespace.
-    client_tokens: TokenRange | None = None  # From a resume's signed state.
+    client_tokens: ClientTokens | None = None  # From a resume's signed state.
 
 
 class GenerationRoutes:
@@ -334,7 +334,7 @@ class GenerationRoutes:
         owner: str,
         last_event_id: int | None,
         rebuild_record: RecordBuilder | None = None,
-        client_tokens: TokenRange | None = None,
+        client_tokens: ClientTokens | None = None,
     ) -> RequestState:
         digest, _ = self._digest_codec.decode_header(request.headers.get(DIGEST_HEADER))
         try:

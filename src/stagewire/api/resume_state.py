@@ -1,8 +1,9 @@
 """Signed token ids that a resuming client keeps, so that a node which lacks them replays them as one prefill.
 
 A connection's frames are `:resume PIECE SIGNATURE`. The state is all of its pieces, a space, and the last signature. A
-piece lists tokens as `ID,` or `ID=HEX_LOGPROBS,`. The signature covers all pieces so far, the request's id and its
-content digest, so a client can return only a prefix of that request's own output.
+piece lists tokens as `ID,` or `ID=HEX_LOGPROBS,`, after `@PIPELINE:EPOCH,` if those have changed. The signature covers
+all pieces so far, the request's id and its content digest, so a client can return only a prefix of that request's own
+output.
 """
 
 import functools
@@ -13,7 +14,7 @@ from collections.abc import Callable, Mapping
 from stagewire.api.errors import InvalidRequestError
 from stagewire.api.sse import MAX_RESUME_STATE_BYTES, RESUME_STATE_HEADER, RESUME_STATE_PREFIX, parse_index
 from stagewire.entry.requests.request_state import RequestState
-from stagewire.entry.token_range import TokenRange
+from stagewire.entry.token_range import ClientTokens
 from stagewire.transport.keys import ClusterKeys, derive_key
 
 _SIGNATURE_BYTES = 16
@@ -24,7 +25,9 @@ class ResumeStateSigner:
 
     def __init__(self, cluster_key: bytes, state: RequestState) -> None:
         self._hash = _create_hash(cluster_key, state.record.request_id, state.digest)
-        self._token_ids, self._logprobs = state.token_ids, state.logprobs
+        self._state, self._token_ids, self._logprobs = state, state.token_ids, state.logprobs
+        self._signed_epoch: int | None = None
+        self._signed_pipeline: int | None = None
         self._has_logprobs = state.record.sampling.top_logprobs is not None
         self._token_count = self._byte_count = 0
 
@@ -39,6 +42,9 @@ class ResumeStateSigner:
             piece = "".join(f"{token_id}={logprobs.hex()}," for token_id, logprobs in pairs).encode()
         else:
             piece = b"%d," * len(token_ids) % (*token_ids,)
+        pipeline, epoch = self._state.pipeline, self._state.epoch
+        if epoch is not None and (epoch != self._signed_epoch or pipeline != self._signed_pipeline):
+            piece, self._signed_pipeline, self._signed_epoch = f"@{pipeline}:{epoch},".encode() + piece, pipeline, epoch
         self._byte_count += len(piece)
         if self._byte_count > MAX_RESUME_STATE_BYTES:
             return b""
@@ -54,7 +60,7 @@ class ResumeStateCodec:
         """Return None unless the client has asked for the state."""
         return ResumeStateSigner(self._get_keys().primary_key, state) if RESUME_STATE_HEADER in headers else None
 
-    def decode_state(self, resume_state: bytes, request_id: str, digest: str) -> TokenRange | None:
+    def decode_state(self, resume_state: bytes, request_id: str, digest: str) -> ClientTokens | None:
         """Return None unless an accepted key has signed it. The tokens are then generated again."""
         pieces, _, signature = resume_state.partition(b" ")
         for cluster_key in self._get_keys().accepted_keys if pieces else ():
@@ -74,11 +80,17 @@ def split_body(headers: Mapping[str, str], content: bytes) -> tuple[bytes, bytes
     return (content[:-byte_count], content[-byte_count:]) if byte_count > 0 else (content, b"")
 
 
-def _parse_tokens(items: list[str], digest: str) -> TokenRange:
-    if "=" not in items[0]:
-        return TokenRange(digest, 0, list(map(int, items)))
-    pairs = [item.split("=") for item in items]
-    return TokenRange(digest, 0, [int(pair[0]) for pair in pairs], [bytes.fromhex(pair[1]) for pair in pairs])
+def _parse_tokens(items: list[str], digest: str) -> ClientTokens:
+    tokens = ClientTokens(digest)
+    for item in items:
+        if item.startswith("@"):
+            tokens.pipeline, tokens.epoch = map(int, item[1:].split(":"))
+            continue
+        token_id, separator, logprobs = item.partition("=")
+        tokens.token_ids.append(int(token_id))
+        if separator:
+            tokens.logprobs.append(bytes.fromhex(logprobs))
+    return tokens
 
 
 def _create_hash(cluster_key: bytes, request_id: str, digest: str) -> hashlib.blake2b:

@@ -32,7 +32,7 @@ from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.scheduler import Dispatcher, ServedModel
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
-from stagewire.entry.token_range import TokenRange
+from stagewire.entry.token_range import ClientTokens
 
 DUPLICATE_CHECK_INTERVAL_S = 1.0
 
@@ -178,7 +178,7 @@ class EntryService:
         last_event_id: int | None = None,
         digest: str | None = None,
         rebuild_record: RecordBuilder | None = None,
-        client_tokens: TokenRange | None = None,
+        client_tokens: ClientTokens | None = None,
         *,
         requires_client: bool = False,
     ) -> RequestState:

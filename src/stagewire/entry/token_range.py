@@ -51,3 +51,10 @@ class TokenRange(msgspec.Struct, array_like=True, gc=False):
         if other.end_index == self.end_index:
             self.finish_reason = self.finish_reason or other.finish_reason
         return overlap_count >= 0
+
+
+class ClientTokens(TokenRange, gc=False):
+    """The tokens that a resuming client returns, and where its request last ran. The latter only guides routing."""
+
+    pipeline: int | None = None
+    epoch: int | None = None

@@ -201,6 +201,7 @@ class CachedPrefix(msgspec.Struct, array_like=True, frozen=True):
     lifetime_s: float
     is_stored: bool
     standbys: tuple[Location, ...] = ()  # Only for a conversation that keeps its copy.
+    request_id: str = ""  # With `standbys`. It is in `uncopied_request_ids` until their copies are complete.
 
 
 class RunningPrefix(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -223,7 +223,7 @@ class Driver:
         if self.proposal is None and state.outcome is None:
             if not self._stream.is_stopped:
                 state.status = self._stream.status
-            state.pipeline = checkpoint.pipeline
+            state.pipeline, state.epoch = checkpoint.pipeline, checkpoint.epoch
             state.cached_token_count = checkpoint.cached_token_count or 0
         timer = self._stall_timer
         return replace(

@@ -42,6 +42,9 @@ class SavedProgress(msgspec.Struct, array_like=True, gc=False):
     tokens: TokenRange
     stalled_s: float
     delivered_count: int
+    pipeline: int | None = None  # These three are as in `Checkpoint`.
+    standby: int | None = None
+    epoch: int | None = None
 
 
 class FollowerTable:
@@ -63,7 +66,9 @@ class FollowerTable:
         follower = self.add_follower(request_id)
         if not follower.drivers:
             saved = saved or SavedProgress(follower.tokens, 0.0, 0)
-            checkpoint = Checkpoint(stalled_s=saved.stalled_s, delivered_count=saved.delivered_count)
+            checkpoint = Checkpoint(
+                saved.pipeline, saved.standby, saved.stalled_s, delivered_count=saved.delivered_count, epoch=saved.epoch
+            )
             heard_at = follower.created_at
             status = DriverStatus("", "paused", True, False, "")
             follower.tokens = saved.tokens
@@ -73,7 +78,10 @@ class FollowerTable:
         saved = {}
         for request_id, follower in self.followers.items():
             checkpoint = self._choose_saved_checkpoint(follower)
-            saved[request_id] = SavedProgress(follower.tokens, checkpoint.stalled_s, checkpoint.delivered_count)
+            placement = checkpoint.pipeline, checkpoint.standby, checkpoint.epoch
+            saved[request_id] = SavedProgress(
+                follower.tokens, checkpoint.stalled_s, checkpoint.delivered_count, *placement
+            )
         return saved
 
     def _choose_saved_checkpoint(self, follower: Follower) -> Checkpoint:

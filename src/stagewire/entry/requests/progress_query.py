@@ -8,12 +8,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from stagewire.actor import ActorAddress
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.follower import age_report, choose_checkpoint
 from stagewire.entry.requests.messages import REQUEST_ACTOR_ID, DriverReport, Query, QueryBatch, QueryReply
-from stagewire.entry.token_range import TokenRange
+from stagewire.entry.token_range import ClientTokens, TokenRange
 from stagewire.transport.interface import NodeId
 
 QUERY_TIMEOUT_S = 1.0  # Plus `RequestContext.estimate_delay_s`.
@@ -67,7 +69,7 @@ class ProgressQuery:
                 async with asyncio.timeout(min(self._deadline, deadline) - self._context.clock.now()):
                     await self._is_complete.wait()
 
-    def merge_replies(self, digest: str, client_tokens: TokenRange | None = None) -> KnownProgress:
+    def merge_replies(self, digest: str, client_tokens: ClientTokens | None = None) -> KnownProgress:
         """Use the replies so far, and only the tokens of the record with `digest`."""
         now = self._context.clock.now()
         lists = [tokens for tokens in (*self._tokens.values(), client_tokens) if tokens and tokens.digest == digest]
@@ -79,9 +81,12 @@ class ProgressQuery:
         latest = list({report.driver.node_id: report for report in reports}.values())
         timed = (report for report in latest if report.driver.timeline)
         leader = max(timed, key=lambda report: (report.token_count, -report.age_s), default=None)
+        checkpoint = choose_checkpoint(latest, tokens.end_index)
+        if checkpoint.pipeline is None and client_tokens is not None:
+            checkpoint = replace(checkpoint, pipeline=client_tokens.pipeline, epoch=client_tokens.epoch)
         return KnownProgress(
             tokens,
-            choose_checkpoint(latest, tokens.end_index),
+            checkpoint,
             sorted((report for report in latest if report.is_live), key=lambda report: -report.token_count),
             {client for _, reply in self._replies for client in reply.clients},
             any(reply.is_cancelling for _, reply in self._replies),

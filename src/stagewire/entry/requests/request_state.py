@@ -26,6 +26,7 @@ class RequestState:
         self.is_provisional = False  # No majority has recorded `outcome`, so the request's status may differ.
         self.status = "queued"
         self.pipeline: int | None = None
+        self.epoch: int | None = None  # Of `pipeline`, while an attempt runs there.
         self.recorded_on: list[str] = []
         self.cached_token_count = 0
         self.timeline = b""  # Encoded. While a driver runs, its recorder has a newer one.

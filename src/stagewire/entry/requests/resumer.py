@@ -24,7 +24,7 @@ from stagewire.entry.requests.time_slice import TimeSlice
 from stagewire.entry.scheduler import is_model_changing
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
-from stagewire.entry.token_range import TokenRange
+from stagewire.entry.token_range import ClientTokens
 from stagewire.membership import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
 
@@ -39,7 +39,7 @@ class Resume:
     last_event_id: int | None = None
     digest: str | None = None  # Of the record that the client's tokens belong to.
     requires_client: bool = False  # A takeover needs a call in `AttachedClients`: a call outlives its connection.
-    client_tokens: TokenRange | None = None  # From index 0. The caller has verified that the request produced them.
+    client_tokens: ClientTokens | None = None  # From index 0. The caller has verified that the request produced them.
 
 
 class Resumer:

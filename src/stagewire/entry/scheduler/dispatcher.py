@@ -227,6 +227,7 @@ class Dispatcher(Actor):
             status, wiring = PipelineStatus(pipeline, 0), WiringAnnouncement(pipeline, -1, "", "", [])
             now, rotation = self._clock.now(), itertools.count(self._rotation_offset + 1)
             self.views[head] = PipelineView(head, status, wiring, now, now, rotation, self._node.index)
+            self._node.first_view_at = min(self._node.first_view_at, now)
             self.monitor(head)
         return self.views[head]
 

@@ -25,16 +25,17 @@ class LocationIndex:
         if location not in (previous := self._pipelines.get(pipeline, [])[-1:]):
             self._pipelines[pipeline] = [*previous, location]
 
-    def iterate_prefix_locations(self, match: PrefixMatch) -> Iterator[tuple[Location, bool]]:
+    def iterate_prefix_locations(self, match: PrefixMatch, *, is_copied: bool) -> Iterator[tuple[Location, bool]]:
         """Yield where `match` may be, best last, and whether it is complete there.
 
-        Only the first standby keeps its copy. A pipeline that has replaced some members still has the others' blocks.
+        Only the first standby keeps its copy, and has all of it if `is_copied`. A pipeline that has replaced some
+        members still has the others' blocks.
         """
         for index, location in reversed(list(enumerate(match.locations))):
             for *_, current in self._pipelines.values():
                 if current != location and any(map(operator.eq, current, location)):
                     yield current, False
-            yield location, index < 2
+            yield location, index == 0 or (index == 1 and is_copied)
 
     def iterate_locations(self, checkpoint: Checkpoint) -> Iterator[tuple[Location, bool]]:
         """Yield where another entry node's attempts left blocks, most recent last, and whether those are complete."""
@@ -43,6 +44,9 @@ class LocationIndex:
             yield from ((location, location is locations[-1]) for location in locations)
         if checkpoint.pipeline is not None and checkpoint.standby is None:  # Each stage copied to its successor.
             yield from ((list_successors(location), True) for location in self._list_locations(checkpoint.pipeline))
+
+    def has_first_stage(self, pipeline: int) -> bool:
+        return self._registry.resolve_name(str(StageName(pipeline, 0))) is not None
 
     def _list_locations(self, pipeline: int) -> list[Location]:
         """The registry names the surviving members of a pipeline that broke before this node started."""

@@ -100,6 +100,7 @@ class NodeState:
     intervals: StatusIntervals = field(default_factory=StatusIntervals)  # That it requests from every pipeline.
     rank: tuple[int, int] = (0, 1)  # Its index among the live entry nodes of its site, and their number.
     backpressure: Backpressure = field(default_factory=Backpressure)
+    first_view_at: float = math.inf
     _prefers_slots: bool = False
 
     @property

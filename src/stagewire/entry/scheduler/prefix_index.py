@@ -20,6 +20,7 @@ class PrefixMatch(NamedTuple):
     position_count: int = 0
     locations: tuple[Location, ...] = ()  # The pipeline that computed it, then its standbys.
     unmatched_cause: MissCause = "new"  # For the rest of the prompt.
+    request_id: str = ""  # As in `CachedPrefix`.
 
 
 class _Entry(NamedTuple):
@@ -27,6 +28,7 @@ class _Entry(NamedTuple):
     expires_at: float
     namespace_hash: int
     is_stored: bool
+    request_id: str
 
 
 def describe_prefix(cache_namespace: str, packed_prompt: bytes, lifetime_s: float, *, is_stored: bool) -> CachedPrefix:
@@ -73,7 +75,8 @@ class PrefixIndex:
     def record_prefixes(self, prefixes: list[CachedPrefix], location: Location, now: float) -> None:
         for prefix in prefixes:
             locations = _intern_locations((location, *prefix.standbys))
-            entry = _Entry(locations, now + prefix.lifetime_s, prefix.namespace_hash, prefix.is_stored)
+            expires_at = now + prefix.lifetime_s
+            entry = _Entry(locations, expires_at, prefix.namespace_hash, prefix.is_stored, prefix.request_id)
             for table, keys in ((self._prefixes, prefix.hashes), (self._scopes, [prefix.scope_hash])):
                 for key in keys:
                     table[key] = entry
@@ -97,7 +100,7 @@ class PrefixIndex:
         hasher = _PrefixHasher(cache_namespace, packed_prompt)
         for block_count in range(hasher.block_count, 0, -1):
             if (entry := self._prefixes.get(hasher.hash_prefix(block_count))) and now < entry.expires_at:
-                return PrefixMatch(block_count * BLOCK_POSITIONS, entry.locations, cause)
+                return PrefixMatch(block_count * BLOCK_POSITIONS, entry.locations, cause, entry.request_id)
         return PrefixMatch(unmatched_cause=cause)
 
 

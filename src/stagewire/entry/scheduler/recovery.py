@@ -49,7 +49,7 @@ def decide_start(stream: Stream, now: float, target: PipelineView | None = None)
         return Decision(Action.PROMOTE_HEDGE)
     if stream.history.is_suspended or not (views := stream.list_alternatives()):
         return Decision(Action.WAIT)
-    if all(_must_defer_attempt(stream, view, now) for view in views):
+    if stream.is_awaiting_status(now) or all(_must_defer_attempt(stream, view, now) for view in views):
         return Decision(Action.DEFER)
     view = target if target in views else select_pipeline(stream, _select_uncrowded(stream, views, now), now)
     if view is None:

@@ -125,7 +125,10 @@ def _estimate_restore(view: PipelineView, stream: Stream, stored_count: int, pos
     if is_complete or not stored_count:
         return 0.0
     cost, missing_share = view.status.cost, 1 if is_complete is None else 1 / 2
-    sites = {holder.wiring.site for holder in stream.pool.list_located(stream.locations)}
+    # A fetch lasts as long as that of its slowest stage, so a site that has only part of the blocks shortens none.
+    holders = stream.pool.list_located(stream.locations)
+    complete = [holder for holder in holders if holder.is_responsive and stream.locations[holder.location]]
+    sites = {holder.wiring.site for holder in complete or holders}
     # The ring's own links say nothing about a link from another site.
     slowdown = 1.0
     if sites and view.wiring.site not in sites and cost.slowest_link_s:

@@ -70,6 +70,7 @@ URGENT_EVIDENCE_S = 0.25  # Replaces `MIN_EVIDENCE_S` for a request that a fault
 CROWDING_RATIO = 5 / 4  # Of two pipelines' stream counts and token times, at which an interrupted stream moves on.
 ESTIMATE_ERROR = 1 / 4  # The relative error of two pipelines' measured rates, which an input's move must also gain.
 REGROUPING_TIME_S = 6.0  # After a loss of most pipelines, a stream waits this long for a regrouped one with room.
+DISCOVERY_TIME_S = 2.0  # A new entry node hears of all pipelines within this time of the first.
 REGROUPING_SPREAD_S = 1.0  # The pipelines of one regrouping are ready within this time of each other.
 MAX_SURVIVOR_LOAD = 4  # Of a pipeline's stream limit. Its tokens then still come sooner than a regrouping ends.
 MAX_REGENERATION_TIME_S = 5.0  # A shorter one does not justify asking every pipeline for a lost node's tokens.

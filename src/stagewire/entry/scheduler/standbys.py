@@ -46,7 +46,9 @@ def list_prefix_holders(stream: Stream, primary: PipelineView) -> list[PipelineV
     holders = [view for view in holders if not view.is_unresponsive]
     if remote and _count_copies(stream, primary, len(holders)) == 1:
         holders = [view for view in holders if view in remote]
-    return sorted(holders, key=lambda view: (view not in remote, not stream.locations[view.location]))
+    # The first standby stays first while its copy is in progress.
+    kept = [view for view in holders if stream.locations[view.location] or view.location in stream.prefix.locations[:2]]
+    return sorted(holders, key=lambda view: (view not in remote, view not in kept))
 
 
 def select_standbys(

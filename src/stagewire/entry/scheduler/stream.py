@@ -227,10 +227,12 @@ class Stream:
         self.prefix = PrefixMatch(unmatched_cause="no_namespace")  # Of its prompt, at its arrival.
         self.shared_prefix = PrefixMatch()  # That it has in common with a running request, at its admission.
         self.preferred_location: Location | None = None  # Where the requests that start with it go too.
-        has_locations = bool(token_ids) and checkpoint.pipeline is not None  # Tokens from a client come with none.
+        has_locations = bool(token_ids) and checkpoint.standby is not None  # A client names only the pipeline.
         if not has_locations and not is_private_namespace(self.cache_namespace, record.request_id):
             self.prefix = pool.locations.prefixes.find_prefix(self.cache_namespace, self.packed_prompt, now)
-            self.locations.update(pool.locations.iterate_prefix_locations(self.prefix))
+            sources = pool.list_located(self.prefix.locations[:1])
+            is_copied = not any(self.prefix.request_id in view.status.uncopied_request_ids for view in sources)
+            self.locations.update(pool.locations.iterate_prefix_locations(self.prefix, is_copied=is_copied))
             self._stored_count = max(self._stored_count, self.prefix.position_count)
         for location, is_complete in pool.locations.iterate_locations(checkpoint):
             self._add_location(location, is_complete)
@@ -352,6 +354,14 @@ class Stream:
             return None
         wiring = self._checkpoint.pipeline, epoch
         return next((view for view in self.pool.views if (view.status.pipeline, view.status.epoch) == wiring), None)
+
+    def is_awaiting_status(self, now: float) -> bool:
+        """Return whether this node is so new that the previous driver's pipeline has yet to send its first status."""
+        pipeline, node = self._checkpoint.pipeline, self.pool.node
+        if pipeline is None or self._checkpoint.epoch is None or now - node.first_view_at > settings.DISCOVERY_TIME_S:
+            return False
+        has_status = any(view.status.pipeline == pipeline and view.status.epoch for view in node.views.values())
+        return not has_status and self.pool.locations.has_first_stage(pipeline)
 
     def get_checkpoint(self) -> Checkpoint:
         return msgspec.structs.replace(

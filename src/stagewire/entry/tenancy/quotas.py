@@ -26,7 +26,7 @@ from stagewire.entry.tenancy.abandonment import (
 from stagewire.entry.tenancy.key_policy import KeyPolicy
 from stagewire.entry.tenancy.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
 from stagewire.entry.tenancy.request_service import ActiveRequest, RecordBuilder, RequestService, RequestT
-from stagewire.entry.token_range import TokenRange
+from stagewire.entry.token_range import ClientTokens
 from stagewire.pipeline.messages import count_reserved_tokens
 from stagewire.transport.interface import Clock, NodeId
 
@@ -149,7 +149,7 @@ class Quotas(Generic[RequestT]):
         last_event_id: int | None,
         digest: str | None,
         rebuild_record: RecordBuilder | None = None,
-        client_tokens: TokenRange | None = None,
+        client_tokens: ClientTokens | None = None,
     ) -> RequestT:
         """As `EntryService.resume_request`. No limit refuses it."""
         state = await self._service.resume_request(

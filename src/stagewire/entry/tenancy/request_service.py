@@ -5,7 +5,7 @@ from typing import Protocol, TypeVar
 
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.tenancy.attached_clients import AttachedClients
-from stagewire.entry.token_range import TokenRange
+from stagewire.entry.token_range import ClientTokens
 
 
 class ActiveRequest(Protocol):
@@ -42,7 +42,7 @@ class RequestService(Protocol[RequestT]):
         last_event_id: int | None,
         digest: str | None,
         rebuild_record: RecordBuilder | None,
-        client_tokens: TokenRange | None,
+        client_tokens: ClientTokens | None,
         *,
         requires_client: bool,
     ) -> RequestT: ...

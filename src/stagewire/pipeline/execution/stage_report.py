@@ -38,7 +38,7 @@ class StageReporter:
             report.failures[wiring.stage] = self.failure
         if report.sampling_fields is not None:
             report.sampling_fields = [name for name in report.sampling_fields if name in self.sampling_fields]
-        if request_ids := table.copies.list_uncopied_requests():
+        if request_ids := table.copies.list_uncopied_requests() + table.conversations.list_uncopied_requests():
             report.uncopied_request_ids = list(dict.fromkeys(report.uncopied_request_ids + request_ids))
 
     def _get_pass_cost(self) -> PassCost:

@@ -440,9 +440,10 @@ class HeadAttemptTable:
 
     def _announce_prefix(self, attempt: HeadAttempt) -> None:
         if (prefix := attempt.request.prefix) is not None:
-            is_kept = is_costly_replay(attempt.position_count, self.batcher.position_time_s)
-            standbys = tuple(attempt.spec.copy_targets) if is_kept else ()
-            self.prefixes.append(msgspec.structs.replace(prefix, standbys=standbys))
+            if is_costly_replay(attempt.position_count, self.batcher.position_time_s):
+                spec = attempt.spec
+                prefix = msgspec.structs.replace(prefix, standbys=tuple(spec.copy_targets), request_id=spec.request_id)
+            self.prefixes.append(prefix)
 
     def _broadcast(self, message: EpochMessage) -> None:
         for member in self._wiring.members:

@@ -64,6 +64,11 @@ class ConversationKeeper:
         """Return their number, and that of those without a copy."""
         return len(self._holdings), sum(holding.holder_id is None for holding in self._holdings.values())
 
+    def list_uncopied_requests(self) -> list[str]:
+        """Return the ids of the finished requests whose standbys are still receiving their blocks."""
+        holdings = (item for item in self._holdings.values() if item.copy and item.copy.is_remote is None)
+        return [holding.conversation.request_id for holding in holdings]
+
     def find_keys(self, chain: BlockChain, end_position: int) -> list[bytes]:
         """Return the keys that `chain` has in common with an earlier turn, up to `end_position`."""
         conversations = (holding.conversation for holding in reversed(self._holdings.values()))

@@ -14,7 +14,7 @@ from stagewire.entry.errors import EntryError, RequestErasedError, RequestNotFou
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.driver import Phase
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
-from stagewire.entry.token_range import TokenRange
+from stagewire.entry.token_range import ClientTokens
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID
 from stagewire.testing.simulation.machine import EntryMachine
@@ -61,7 +61,7 @@ class SimulatedClient:
         self._connection_number = 0
         self._heard_at = 0.0
         self._digest, self._created_at = "", 0.0  # Of the accepted record.
-        self._tokens = TokenRange("")
+        self._tokens = ClientTokens("")
         self._unsubscribe: Callable[[], object] | None = None
 
     @property
@@ -188,7 +188,9 @@ class SimulatedClient:
             if self._random.random() >= self.resume_by_id_probability:
                 resume = partial(resume, digest=self._digest, rebuild_record=self._rebuild_record)
                 if self.has_resume_state:
-                    resume = partial(resume, client_tokens=replace(self._tokens.copy_range(0), digest=self._digest))
+                    tokens = replace(self._tokens, digest=self._digest)
+                    tokens.token_ids, tokens.logprobs = tokens.token_ids.copy(), tokens.logprobs.copy()
+                    resume = partial(resume, client_tokens=tokens)
             response = await self._call_service(entry, resume)
         else:
             response = await capture_response(self._submit_request(entry))
@@ -220,6 +222,8 @@ class SimulatedClient:
             stream.texts.append(text)
             self._tokens.token_ids.append(state.token_ids[index])
             self._tokens.logprobs.append(state.logprobs[index])
+            if state.epoch is not None:
+                self._tokens.pipeline, self._tokens.epoch = state.pipeline, state.epoch
         self.handle_tokens(self)
         if outcome := state.outcome:
             self.is_provisional = state.is_provisional
