@@ -264,3 +264,23 @@ also without delays. Removing every forwarding layer that could go without a sec
 - **A pool of 32 MiB** for each size class, instead of 6, changed nothing (1.02 of the CPU time).
 - **One read of 1 MiB** for every connection let five frames of a backlog pass before any timer. A read now has room for the connection's latest frame.
 - **Wrong guess:** the per-call profile put the cost fit at a tenth of a decode hop, and the buffer pool at 4%. The profiler's own cost inflates small calls.
+
+### Two of these changes were removed
+
+`hop_cost.py` has one pipeline, and measures CPU time. `benchmarks/targets.py chat`, with 8 pipelines on 32 AMD cores, showed what it could not.
+Cells are the p50 and p99 of the streams' longest gaps in ms, and tokens/s.
+
+| Version | Runs |
+|---|---|
+| 0.4.3 | 127, 181, 1,495; 125, 171, 1,482; 118, 156, 1,493 |
+| 54922b6, alternating with it | 194, 342, 1,401; 186, 305, 1,440; 194, 287, 1,430 |
+| With reads of 260 KiB (6% of the CPU time stolen) | 157, 242, 1,420 |
+| With chunks of 8 positions | 179, 269, 1,439 |
+| With the prompts' share fixed at a third | 161, 277, 1,431 |
+| With all three | 116, 166, 1,495 |
+| f37be38, with the first two | 140, 194, 1,475; 137, 183, 1,467; 134, 172, 1,473 |
+| With all three, alternating with it | 120, 159, 1,492; 118, 163, 1,504; 125, 201, 1,485 |
+
+The larger reads (a17b62e, bd78463) and chunks (435797f) saved a few percent of CPU time, and cost over 100 ms of the gap, so f37be38 removed them.
+The prompts' larger share stays. It costs about 15 ms of the median gap and 1.4% of the tokens/s. Its first tokens took 310, 282 and 277 ms (p50)
+instead of 311, 299 and 307, and 1,080, 1,297 and 1,110 ms (p99) instead of 1,204, 1,305 and 1,266.

@@ -30,3 +30,10 @@ told apart before any traffic, so the planner still pings; the comparison reuses
 92 on 3 cores under 300 `decode` streams. The second had no planner move and no death either. Its mean passes ranged
 from 11 ms to 2 s, and its median wait was 3 to 7 ms, against at most 0.3 ms in the first. A limit on that wait that was
 relative to the pass time therefore never applied, because saturation lengthens both. It is now 1 ms.
+
+## A stutter was learned too slowly
+
+With other chunk sizes, `test_streams_leave_a_degraded_stage_within_5_s_and_wait_at_most_1500_ms[stutter-0]` took 5.9 s. A sample of the ring
+time counts as at most four times the average, so the estimate needed 3.5 s to climb from 1 to 117 ms. The emptied pipeline looked fastest
+meanwhile, and got four new requests. Pauses in two consecutive windows now raise the estimate at once. Six seeds then had no slow stream, where
+one of four had. Streams that are already there stay while their mean token time is under twice that of the other pipelines.

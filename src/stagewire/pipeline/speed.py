@@ -20,6 +20,7 @@ class StageSpeed(msgspec.Struct, array_like=True, gc=False):
     wait_s: float = 0.0  # How long a frame that arrives at a random time waits for the process to run.
     has_prefill: bool = False  # In the last window. Otherwise no traffic confirms `link_s`.
     pause_s: float = 0.0  # The longest time for which the process did not run, in the last one to two windows.
+    repeated_wait_s: float = 0.0  # The lower `wait_s` of the last two windows, which no single pause raises.
 
 
 class SpeedMeter:
@@ -81,5 +82,6 @@ class SpeedMeter:
             mean_token_s=self._busy_s / self._token_count if self._token_count else self._speed.token_s,
             wait_s=max(self._wait_area / self._window_s, usual_area / sum(time_s for _, time_s in self._history)),
             has_prefill=self._position_count > 0,
+            repeated_wait_s=min(area / time_s for area, time_s in [(0.0, 1.0), *self._history][-2:]),
         )
         self._busy_s = self._token_count = self._window_s = self._wait_area = self._position_count = 0

@@ -44,6 +44,10 @@ class CostTracker:
         cost.achieved_position_s = previous.achieved_position_s
         self.cost = cost
 
+    def record_repeated_pauses(self, delay_s: float) -> None:
+        """They are no outlier, so the ring time includes `delay_s` at once, regardless of `MAX_SAMPLE_RATIO`."""
+        self.cost.ring_time_s = max(self.cost.ring_time_s, delay_s)
+
     def record_prefill(self, finished_count: int, has_backlog: bool, elapsed_s: float, chunk_size: int) -> None:
         """`finished_count` is the total so far. `has_backlog` means that positions wait for room in a full ring.
 

@@ -124,6 +124,7 @@ class PipelineHead:
         # Heartbeats can miss a stage's repeated pauses. A stream waits out all of each, which is twice the mean wait.
         round_trip_s = max(round_trip_s, 2 * sum(speed.wait_s for speed in report.stage_speeds))
         self._costs.record_heartbeat(report.cost, round_trip_s, elapsed_s, is_ready=status.is_ready)
+        self._costs.record_repeated_pauses(2 * sum(speed.repeated_wait_s for speed in report.stage_speeds))
         if self.table is None:
             self.table = self._create_table(wiring, report)
         batcher = self.table.batcher
