@@ -222,3 +222,33 @@ although the blocks were intact where they had been. The causes are in
 
 The questions: does the partition that failed `verify` at this size now pass, and do the first tokens and the hop's cost hold against 0.4.3?
 Gossip, regrouping and the entry nodes' load all grow with the size, so 160 machines did not answer them.
+
+Commit 1dad468, with the method of the runs of c363228. [docs/performance.md](../docs/performance.md) has the table. These machines were slower
+than those: the bare ring made 7,751 tokens/s instead of 9,241, and the slowest links bound about as much as the devices, at 14 to 20 s of each 25.
+
+| Three pairs | 1dad468 | 0.4.3 |
+|---|---|---|
+| Tokens/s | 7,124, 6,840, 6,357 | 7,024, 7,100, 6,871 |
+| The window's work, on the devices; on the slowest links (s of 25) | 15.5, 14.9, 13.9; 15.5, 17.1, 20.0 | 15.3, 15.5, 15.0; 16.5, 15.0, 17.4 |
+| Longest gap without a fault, p99 (s) | 0.76, 0.96, 1.05 | 0.77, 0.71, 0.70 |
+| Hedges; takeovers in the fault-free window | 99, 134, 90; 13, 20, 36 | 46, 66, 22; 0, 0, 3 |
+| Start to a machine's first epoch, p50 (s) | 8.0, 6.3, 9.9 | 5.1, 4.4, 4.0 |
+| An entry node killed. Moved streams continue: 50%; last (s) | 0.34, 0.36, 0.36; 2.06, 1.26, 1.78 | 0.49, 0.88, 0.59; 1.32, 1.98, 0.97 |
+| The mass loss: 50%; last (s) | 0.87, 0.83, 0.99; 5.7, 4.1, 3.7 | 0.80, 0.75, 0.78; 9.7, 12.3, 10.7 |
+
+**Without a fault, this commit was worse than 0.4.3** in two pairs of three. One host then showed the same, and most of it came from
+[larger reads and chunks](data-path.md#two-of-these-changes-were-removed). Their removal has not run on machines. The entry node's tail, the
+needless takeovers and the slower start were not traced.
+
+| A random third cut off for 60 s: longest gap (s) | Streams | 50% | 90% | Last | c363228's last |
+|---|---|---|---|---|---|
+| Larger side, by client host | 656 | 4.2 to 4.5 | 5.8 to 6.1 | 9.3 | 11.1 |
+| Smaller side | 335 | 8.5 to 9.0 | 21.1 to 21.3 | 23.6 | 57.6 |
+
+No stream was generated again for long, so the signed token ids did what they were for. One prompt on the smaller side waited 30.1 s for its first token.
+
+**The heal is now the weak part, and `verify` failed `durability`.** The load ended about 20 s after the heal, and 8 s later 269 of about 900 requests
+were still open. Most were still getting tokens although a cancel had been sent. Others had all their tokens and no end, one of them for 15 s. The entry
+nodes made 98 view changes in those 25 s, at 0.6 cores each, and streams in most groups waited 2 to 9 s for their outcome meanwhile. That the view
+changes are the cause is an inference. The run ended there, so it does not show that these requests finish. 160 machines did not show it, and the
+simulator has no CPU time.
