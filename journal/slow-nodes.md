@@ -37,3 +37,6 @@ With other chunk sizes, `test_streams_leave_a_degraded_stage_within_5_s_and_wait
 time counts as at most four times the average, so the estimate needed 3.5 s to climb from 1 to 117 ms. The emptied pipeline looked fastest
 meanwhile, and got four new requests. Pauses in two consecutive windows now raise the estimate at once. Six seeds then had no slow stream, where
 one of four had. Streams that are already there stay while their mean token time is under twice that of the other pipelines.
+
+A slow stage can also make the load slow the cluster, which is a second, true warning. So the test that each entry node names the stage once
+now counts the problems that say "slow node", instead of all that say "slow".
