@@ -252,3 +252,9 @@ were still open. Most were still getting tokens although a cancel had been sent.
 nodes made 98 view changes in those 25 s, at 0.6 cores each, and streams in most groups waited 2 to 9 s for their outcome meanwhile. That the view
 changes are the cause is an inference. The run ended there, so it does not show that these requests finish. 160 machines did not show it, and the
 simulator has no CPU time.
+
+## 480 machines: the heal, and the entry node's tail
+
+The questions: what delays outcomes and cancels after a heal, do those requests finish, and where do the slowest streams of a killed entry node wait?
+160 machines showed neither. Beside the load, a UDP probe records when each pair of entry and client machines can really exchange packets, and how
+long the first packet to a stage machine takes, because the network's tunnels may explain a part of both.
