@@ -12,7 +12,7 @@ from stagewire.client import (
     UnreachableError,
     entry_monitor,
 )
-from stagewire.client.entry_monitor import compute_probe_deadline, compute_silence_timeout, compute_stall_timeout
+from stagewire.client.entry_monitor import compute_probe_deadline, compute_silence_timeout
 from stagewire.client.entry_pool import EntryPool
 from stagewire.errors import UsageError
 from tests.support.scripted_entry import (
@@ -75,19 +75,14 @@ async def test_stream_stays_on_a_stalled_entry_node_that_delivers_before_its_hed
 async def test_only_a_node_that_accepts_connections_gets_the_stall_timeout(monkeypatch, steps, request_count):
     async with serve_scripts([*ALL_FRAMES[:3], *steps, *ALL_FRAMES[3:]]) as entries:
 
-        def end_stall(stalls_s):
+        def end_stall(monitor, entry, silent_since):
             if entries.host_states:
                 entries.is_released.set()
             return 10.0
 
-        monkeypatch.setattr(entry_monitor, "compute_stall_timeout", end_stall)
+        monkeypatch.setattr(entry_monitor.EntryMonitor, "_compute_stall_timeout", end_stall)
         assert await asyncio.wait_for(read_completion(entries.urls), 10) == FULL_TEXT
     assert len(entries.requests) == request_count
-
-
-@pytest.mark.parametrize(("stalls_s", "expected_s"), [([], 0.2), ([0.01, 0.05], 0.2), ([0.1, 0.8], 1.6), ([2.5], 3)])
-def test_stall_timeout_follows_the_longest_recent_stall(stalls_s, expected_s):
-    assert compute_stall_timeout(stalls_s) == pytest.approx(expected_s)
 
 
 @pytest.mark.parametrize(("stalled_count", "request_count"), [(1, 2), (3, 1)])

@@ -9,7 +9,6 @@ import pytest
 
 from stagewire.client import AsyncClient, entry_monitor, event_stream, http_call, liveness
 from stagewire.client.entry_monitor import Entry, EntryMonitor, Health
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
 from tests.support.transport import wait_until
 
@@ -50,44 +49,78 @@ async def test_failed_probe_is_repeated_once_if_the_port_is_open(
     assert len(suspicions) == expected_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="a node's first stall looks like a freeze after 0.2 s, so its streams are hedged",
-)
-async def test_first_stall_of_one_node_moves_no_stream(monkeypatch):
-    entry, suspicions = Entry("stalled"), []
+async def check_stalled_entry(monkeypatch, stall_s, earlier_stalls, other_delay_s=0.0):
+    """Return whether the first node is suspected. `earlier_stalls` has an age and a duration for each node."""
+    entries, suspicions = [Entry(str(index)) for index in range(len(earlier_stalls))], []
 
     async def probe_entry(target):
-        await asyncio.sleep(2.5 if target is entry else 0)
+        delay_s = stall_s if target is entries[0] else other_delay_s
+        await asyncio.sleep(delay_s)
+        target.record_round_trip(delay_s)
 
     async def check_port(url):
         return True
 
-    monitor = EntryMonitor([entry, Entry("other")], None)
+    monitor = EntryMonitor(entries, None)
     monkeypatch.setattr(monitor, "_probe_entry", probe_entry)
     monkeypatch.setattr(entry_monitor, "check_port", check_port)
-    entry.record_round_trip(0.001)
-    entry.suspicion_callbacks[lambda: suspicions.append(entry)] = 0.0
-    await monitor._check_silent_entry(entry)
-    entry.probe_task.cancel()
-    with expect_symptom():
-        assert not suspicions
+    for entry, (age_s, duration_s) in zip(entries, earlier_stalls, strict=True):
+        entry.round_trips_s.append(0.001)
+        entry.stalls.append((monotonic() - age_s, duration_s))
+    entries[0].suspicion_callbacks[lambda: suspicions.append(entries[0])] = 0.0
+    await monitor._check_silent_entry(entries[0])
+    entries[0].probe_task.cancel()
+    return bool(suspicions)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="a starved node's 503 from /health looks like a partition, so its silent streams are hedged",
+NO_STALL, LONG_STALL = (0.0, 0.0), (1.0, 2.5)
+
+
+@pytest.mark.parametrize(
+    "earlier_stalls",
+    [
+        [NO_STALL, NO_STALL],
+        [NO_STALL, LONG_STALL],
+        [NO_STALL, LONG_STALL, NO_STALL],
+        [LONG_STALL, LONG_STALL, NO_STALL],
+        [*[NO_STALL] * 5, *[LONG_STALL] * 4],
+        [(15.0, 0.5)] * 3,
+    ],
+    ids=["none", "only-other", "one-other", "itself-and-one-other", "minority", "all-long-ago"],
 )
-async def test_one_unhealthy_probe_moves_no_stream():
+async def test_frozen_node_is_left_unless_most_nodes_stall(monkeypatch, earlier_stalls):
+    assert await check_stalled_entry(monkeypatch, 1.5, earlier_stalls)
+
+
+@pytest.mark.parametrize(
+    ("earlier_stalls", "other_delay_s"),
+    [([LONG_STALL] * 2, 0.0), ([NO_STALL, LONG_STALL, LONG_STALL], 0.0), ([NO_STALL] * 2, 0.3)],
+    ids=["both", "all-others", "at-the-same-time"],
+)
+async def test_stall_moves_no_stream_if_a_resume_would_take_longer(monkeypatch, earlier_stalls, other_delay_s):
+    assert not await check_stalled_entry(monkeypatch, 0.45, earlier_stalls, other_delay_s)
+
+
+async def test_only_a_second_unhealthy_probe_moves_a_stream():
     async with serve_scripts() as entries, aiohttp.ClientSession() as session:
         (entry, other), suspicions = map(Entry, entries.urls), []
         entries.host_states[entry.url.removeprefix("http://")] = "unhealthy"
         entry.suspicion_callbacks[lambda: suspicions.append(entry)] = monotonic() - 1.0
-        await EntryMonitor([entry, other], session).start_probe(entry)
-    with expect_symptom():
+        monitor = EntryMonitor([entry, other], session)
+        await monitor.start_probe(entry)
         assert not suspicions
+        await monitor.start_probe(entry)
+        assert suspicions
+
+
+async def test_silent_node_that_is_unhealthy_for_one_probe_keeps_its_streams(monkeypatch):
+    results, parse_health = iter([Health.RESUME_ONLY]), entry_monitor.parse_health
+    monkeypatch.setattr(entry_monitor, "parse_health", lambda *response: next(results, parse_health(*response)))
+    async with serve_scripts() as entries, aiohttp.ClientSession() as session:
+        (entry, other), suspicions = map(Entry, entries.urls), []
+        entry.suspicion_callbacks[lambda: suspicions.append(entry)] = monotonic() - 1.0
+        await EntryMonitor([entry, other], session)._check_silent_entry(entry)
+    assert not suspicions
 
 
 def create_entries(*round_trips_s):

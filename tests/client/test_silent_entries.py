@@ -7,8 +7,8 @@ import pytest
 
 from stagewire.client import AsyncClient, StatusError, UnreachableError, entry_monitor, event_stream, http_call
 from stagewire.client.entry_monitor import Health
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, serve_scripts
+from tests.support.transport import wait_until
 
 
 def record_attempts(monkeypatch, client):
@@ -47,13 +47,8 @@ async def test_frozen_nodes_do_not_extend_the_resume_timeout(monkeypatch, is_str
     assert len(attempts) == 1
 
 
-SENT_PROMPT = pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a silent node may have accepted the prompt, so it is repeated"
-)
-
-
 @pytest.mark.extended
-@pytest.mark.parametrize("accepts_connections", [False, pytest.param(True, marks=SENT_PROMPT)])
+@pytest.mark.parametrize("accepts_connections", [False, True])
 async def test_call_that_discovers_a_silent_node_gets_the_refusal_of_the_other(monkeypatch, accepts_connections):
     connect = aiohttp.TCPConnector.connect
 
@@ -65,11 +60,38 @@ async def test_call_that_discovers_a_silent_node_gets_the_refusal_of_the_other(m
     monkeypatch.setattr(aiohttp.TCPConnector, "connect", drop_connection)
     async with serve_scripts() as entries, AsyncClient(entries.urls, resume_timeout_s=0) as client:
         entries.storing_hosts, entries.host_states = [], {entries.urls[0].removeprefix("http://"): "freeze"}
-        with pytest.raises(StatusError, match="503"), expect_symptom(UnreachableError):
+        with pytest.raises(StatusError, match="503"):
             await client.send_request("POST", "/v1/completions", b"{}")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each lost machine adds its connect timeout to the 120 s")
+async def test_call_outlasts_refusals_if_its_node_answered_a_probe_before_it_froze():
+    async with serve_scripts(["hang"], 503, 503) as entries, AsyncClient(entries.urls) as client:
+        pool = client._get_pool()
+        pool.entries[1].health = Health.UNHEALTHY  # So that the call starts on the first node.
+        call = asyncio.create_task(client.send_request("POST", "/v1/completions", b"{}"))
+        await wait_until(lambda: entries.requests and pool.entries[0].probed_at > 0)
+        entries.host_states[entries.requests[0].host] = "freeze"
+        await wait_until(lambda: len(entries.requests) > 1)
+        entries.is_released.set()
+        assert (await call).body == b"".join(ALL_FRAMES)
+
+
+async def test_connect_timeout_leads_to_the_node_that_answers(monkeypatch):
+    connect = aiohttp.TCPConnector.connect
+
+    async def time_out_connection(connector, request, *arguments, **options):
+        if str(request.url.origin()) != entries.urls[-1]:
+            raise aiohttp.ConnectionTimeoutError
+        return await connect(connector, request, *arguments, **options)
+
+    monkeypatch.setattr(aiohttp.TCPConnector, "connect", time_out_connection)
+    async with serve_scripts(entry_count=5) as entries, AsyncClient(entries.urls) as client:
+        client._get_pool().entries[-1].health = Health.UNREACHABLE
+        attempts = record_attempts(monkeypatch, client)
+        await client.send_request("POST", "/v1/completions", b"{}")
+    assert len(attempts) == 2
+
+
 async def test_connect_timeouts_do_not_extend_the_resume_timeout(monkeypatch):
     async def time_out_connection(*arguments, **options):
         await asyncio.sleep(0.1)
@@ -80,8 +102,7 @@ async def test_connect_timeouts_do_not_extend_the_resume_timeout(monkeypatch):
         attempts = record_attempts(monkeypatch, client)
         with pytest.raises(UnreachableError):
             await client.send_request("POST", "/v1/completions", b"{}")
-    with expect_symptom():
-        assert len(attempts) == 1
+    assert len(attempts) == 1
 
 
 async def test_resume_tries_only_one_of_the_nodes_that_were_lost_together(monkeypatch):

@@ -3,10 +3,11 @@
 A node is probed when all its streams have been silent for longer than their recent intervals. It is suspected when that
 probe is later than its recent round trips or reports it unhealthy, and a later probe of another node does better. The
 last condition rules out a stalled client and a failure of the client's own network. A node whose port still accepts
-connections is only short of CPU time or frozen, so it gets twice as long as any node has recently stalled.
-While most of the other nodes stall too, no node is worse than the rest, and every timeout on a live process grows.
+connections is only short of CPU time or frozen, so it gets as long as a resume on another node would take.
+While most nodes stall, no node is worse than the rest, and every timeout on a live process grows.
 
 A stream that is silent while others of its node flow is suspected alone, and only if the node reports itself unhealthy.
+That takes two probes a token interval apart, because a node that has stalled may answer one before it sends its tokens.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ import enum
 import math
 import statistics
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from time import monotonic
 from urllib.parse import urlsplit
@@ -35,9 +36,9 @@ TAKEOVER_PROBE_DEADLINE_S = 1.0
 TAKEOVER_HOP_COUNT = 4  # The resume, a lookup and its reply, and the first token each wait for an entry node.
 PROBE_TIMEOUT_S = 3.0
 MAX_NETWORK_ROUND_TRIP_S = 0.5
-STALL_MEMORY_S = 5.0
-SHARED_STALL_MEMORY_S = 30.0
-MAX_SHARED_STALL_TIMEOUT_S = 20.0
+STALL_MEMORY_FACTOR = 20  # A stall predicts another for this many times its duration.
+MAX_STALL_MEMORY_S = 30.0
+MAX_RESUME_DELAY_S = 20.0
 RECOVERY_PROBE_INTERVAL_S = 1.0
 IDLE_PROBE_INTERVAL_S = 5.0  # Keeps a connection open to each node, and its round trip measured.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError)
@@ -86,14 +87,9 @@ def compute_probe_deadline(round_trips_s: Sequence[float]) -> float:
     return min(late_s, _LATE_FACTOR * _compute_percentile(round_trips_s, 0.5) + MAX_TOLERATED_STALL_S)
 
 
-def compute_stall_timeout(stalls_s: Iterable[float]) -> float:
-    """Return how long a live process may take to answer, given by how much recent probes of all nodes were late."""
-    return min(max(2 * max(stalls_s, default=0.0), MAX_TOLERATED_STALL_S), PROBE_TIMEOUT_S)
-
-
-def compute_shared_stall_timeout(longest_stalls_s: Sequence[float]) -> float:
-    """Return how long a live process may take to answer, given the longest recent stall of each of the other nodes."""
-    return min(TAKEOVER_HOP_COUNT * statistics.median_low(longest_stalls_s or [0.0]), MAX_SHARED_STALL_TIMEOUT_S)
+def compute_resume_delay(stall_s: float) -> float:
+    """Return what a resume would wait if each entry node on its path stalled for `stall_s`."""
+    return min(TAKEOVER_HOP_COUNT * stall_s, MAX_RESUME_DELAY_S)
 
 
 async def check_port(url: str) -> bool:
@@ -108,6 +104,10 @@ async def check_port(url: str) -> bool:
     return True
 
 
+def _compute_median(samples: Sequence[float]) -> float:
+    return statistics.median_low(samples or [0.0])
+
+
 def _compute_percentile(samples: Sequence[float], fraction: float) -> float:
     return sorted(samples)[math.ceil(fraction * len(samples)) - 1]
 
@@ -118,9 +118,11 @@ class Entry:
 
     url: str
     health: Health = Health.HEALTHY
+    unhealthy_count: int = 0  # Of its latest probes, in a row.
     heard_at: float = 0.0  # Of its last chunk, or of its first open request if that is later.
     chunk_received_at: float = -math.inf
     probed_at: float = -math.inf  # When its last probe ended.
+    answered_at: float = -math.inf  # When it last answered a probe.
     probe_started_at: float = math.inf  # Of the probe that is outstanding.
     checked_at: float = 0.0  # When the last check of its silence ended.
     fallback_ends_at: float = 0.0  # Until then it is not suspected for being unhealthy.
@@ -138,6 +140,8 @@ class Entry:
 
     @property
     def probe_interval_s(self) -> float:
+        if self.unhealthy_count == 1:
+            return compute_silence_timeout(self.intervals_s)
         if self.health != Health.HEALTHY:
             return RECOVERY_PROBE_INTERVAL_S
         return IDLE_PROBE_INTERVAL_S if self.is_measured else MAX_SILENCE_S
@@ -159,13 +163,22 @@ class Entry:
         while self.stalls and self.stalls[-1][1] <= stall_s:
             self.stalls.pop()
         self.stalls.append((now, stall_s))
-        while self.stalls[0][0] < now - SHARED_STALL_MEMORY_S:
+        while self.stalls[0][0] < now - MAX_STALL_MEMORY_S:
             self.stalls.popleft()
 
     def get_longest_stall_s(self, since: float) -> float:
         """An outstanding probe counts up to the node's last chunk, which shows that the node was running."""
         ended_s = next((stall_s for ended_at, stall_s in self.stalls if ended_at > since), 0.0)
         return max(ended_s, self.chunk_received_at - self.probe_started_at)
+
+    def predict_stall_s(self, now: float) -> float:
+        """Return the longest stall that is recent for its duration."""
+        recent_s = (
+            stall_s
+            for ended_at, stall_s in self.stalls
+            if now - ended_at < min(STALL_MEMORY_FACTOR * stall_s, MAX_STALL_MEMORY_S)
+        )
+        return max(next(recent_s, 0.0), self.chunk_received_at - self.probe_started_at)
 
     def get_delay_s(self) -> float:
         """Return the part of its latest round trip that no distance explains, or 0 if it is unreachable."""
@@ -237,7 +250,7 @@ class EntryMonitor:
 
     def _get_silence_allowance_s(self) -> float:
         """Return how much longer an unhealthy node may be silent, because all nodes' tokens are that far apart."""
-        return compute_shared_stall_timeout([self.get_shared_delay_s()])
+        return compute_resume_delay(self.get_shared_delay_s())
 
     async def _monitor_entries(self) -> None:
         while any(entry.suspicion_callbacks for entry in self._entries):
@@ -277,6 +290,9 @@ class EntryMonitor:
                         await self._wait_for_stall_end(entry, probe, started_at)
             finally:
                 port_check.cancel()
+            if Health.UNREACHABLE < get_health() < required_health and entry.unhealthy_count == 1:
+                await asyncio.sleep(entry.probed_at + entry.probe_interval_s - monotonic())
+                await asyncio.wait([self.start_probe(entry)], timeout=deadline_s)
             health, is_overdue = get_health(), monotonic() - entry.heard_at >= self._get_silence_allowance_s()
             if health < required_health and (health == Health.UNREACHABLE or is_overdue):
                 entry.health = health
@@ -298,20 +314,22 @@ class EntryMonitor:
         """Return whether a probe was late. If this client was the cause, it has not finished its port check either."""
         return any(entry.get_longest_stall_s(since) > MIN_PROBE_DEADLINE_S for entry in self._entries)
 
-    def _get_shared_stall_timeout(self, entry: Entry) -> float:
-        """A probe that is still outstanding counts too, because a sudden overload has no history."""
-        now, others = monotonic(), (other for other in self._entries if other is not entry)
-        since = now - SHARED_STALL_MEMORY_S
-        return compute_shared_stall_timeout(
-            [max(other.get_longest_stall_s(since), now - other.probe_started_at) for other in others]
-        )
+    def _compute_stall_timeout(self, entry: Entry, silent_since: float) -> float:
+        """Return how long the live process of `entry` may take to answer.
+
+        Only stalls of most of the other nodes count, so one that has stalled or restarted delays nothing. Those before
+        `silent_since` must also be those of most of all nodes. Outstanding probes show an overload that has no history.
+        """
+        now, others = monotonic(), [other for other in self._entries if other is not entry]
+        current_s = [max(other.get_longest_stall_s(silent_since), now - other.probe_started_at) for other in others]
+        recent_s = [max(other.predict_stall_s(now), stall_s) for other, stall_s in zip(others, current_s, strict=True)]
+        shared_s = min(_compute_median(recent_s), _compute_median([*recent_s, entry.predict_stall_s(now)]))
+        return max(compute_resume_delay(max(_compute_median(current_s), shared_s)), MAX_TOLERATED_STALL_S)
 
     async def _wait_for_stall_end(self, entry: Entry, probe: asyncio.Task[None], started_at: float) -> None:
         """The timeout rises if other probes turn out late meanwhile."""
         while not probe.done():
-            stalls_s = (other.get_longest_stall_s(started_at - STALL_MEMORY_S) for other in self._entries)
-            timeout_s = max(compute_stall_timeout(stalls_s), self._get_shared_stall_timeout(entry))
-            if (remaining_s := started_at + timeout_s - monotonic()) <= 0:
+            if (remaining_s := started_at + self._compute_stall_timeout(entry, started_at) - monotonic()) <= 0:
                 return
             await asyncio.wait([probe], timeout=remaining_s)
 
@@ -320,7 +338,7 @@ class EntryMonitor:
 
         async def expire_probe() -> None:
             await asyncio.sleep(PROBE_TIMEOUT_S)
-            while monotonic() - started_at < self._get_shared_stall_timeout(entry):
+            while monotonic() - started_at < self._compute_stall_timeout(entry, started_at):
                 await asyncio.sleep(PROBE_TIMEOUT_S)
             timeout.reschedule(0)
 
@@ -337,7 +355,10 @@ class EntryMonitor:
         finally:
             timer.cancel()
         entry.probed_at, entry.probe_started_at = monotonic(), math.inf
-        if Health.UNREACHABLE < entry.health < Health.HEALTHY:
+        if entry.health != Health.UNREACHABLE:
+            entry.answered_at = entry.probed_at
+        entry.unhealthy_count = entry.unhealthy_count + 1 if Health.UNREACHABLE < entry.health < Health.HEALTHY else 0
+        if entry.unhealthy_count > 1:
             timeout_s = MAX_SILENCE_S + self._get_silence_allowance_s()
             for handle_suspicion in entry.list_silent_streams(entry.probed_at, timeout_s):
                 handle_suspicion()

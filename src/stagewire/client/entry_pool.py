@@ -111,6 +111,7 @@ class EntryPool:
 
         The nodes of the highest `Entry.get_rank` come first. Among them, `preferred` comes first, and then the nearest.
         Once `has_timed_out()`, no further unreachable node is tried, because each may take a timeout of its own.
+        For that reason, a connect timeout also ends the call unless one of the remaining nodes answers a probe.
         """
         self._rotation += 1
         remaining = list(entries or self.entries)
@@ -137,10 +138,21 @@ class EntryPool:
                 entry.health = Health.UNREACHABLE
                 last_error = last_error or _describe_connection_error(entry.url, error)
                 release_frames(error)
+                if isinstance(error, aiohttp.ConnectionTimeoutError) and not await self._probe_entries(remaining):
+                    break
         if self.is_closed:
             raise ClientClosedError
         assert last_error is not None
         raise last_error
+
+    async def _probe_entries(self, entries: Sequence[Entry]) -> bool:
+        """Probe all `entries` at once, and return whether one answers."""
+        pending = {self.monitor.start_probe(entry): entry for entry in entries if not self.is_closed}
+        while pending:
+            done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if max(pending.pop(probe).health for probe in done) != Health.UNREACHABLE:
+                return True
+        return False
 
     async def _send_abortably(self, entry: Entry, send: Callable[[Entry], Awaitable[T]]) -> T:
         async with asyncio.timeout(None) as timeout:

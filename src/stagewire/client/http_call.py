@@ -4,11 +4,12 @@ import contextlib
 import functools
 from collections.abc import Mapping
 from pathlib import PurePosixPath
+from time import monotonic
 
 import msgspec
 
 from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER
-from stagewire.client.entry_monitor import Entry, Health
+from stagewire.client.entry_monitor import Entry
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, HttpResponse
 from stagewire.client.errors import StatusError
 from stagewire.client.liveness import ResponseTimeout, renew_timeout
@@ -43,11 +44,15 @@ class HttpCall:
         return await self._retry.repeat_call(lambda: try_entries(has_timed_out=lambda: self._retry.has_timed_out))
 
     async def _send_attempt(self, entry: Entry) -> HttpResponse:
-        was_reachable, self._retry.may_run_silently = entry.health != Health.UNREACHABLE, False
+        self._retry.may_run_silently = lambda: False
 
         def handle_sending() -> None:
+            """A prompt's acceptance has no response. It takes longer than a probe that is sent with it."""
+            sent_at = monotonic()
             self._retry.record_sending()
-            self._retry.may_run_silently = was_reachable or not self._is_generation
+            self._retry.may_run_silently = lambda: not self._is_generation or entry.answered_at > sent_at
+            if self._is_generation and len(self._pool.entries) > 1:
+                self._pool.monitor.start_probe(entry)
 
         timeout = ResponseTimeout(self._pool.monitor, CALL_TIMEOUT_S if self._retry.has_timed_out else self._timeout_s)
         renewal = renew_timeout(self._pool, entry, timeout, self._timeout_s, self._retry.record_liveness)

@@ -23,7 +23,8 @@ class SubmissionRetry:
     def __init__(self, timeout_s: float, idempotency_key: str = "") -> None:
         self.is_interrupted = False  # An attempt reached a node, and got no complete response.
         self.has_timed_out = False
-        self.may_run_silently = False  # The current attempt's node may be running the request without a response.
+        # Returns whether the current attempt's node may be running the request without a response.
+        self.may_run_silently: Callable[[], bool] = lambda: False
         self._idempotency_key = idempotency_key
         self._undecided_count = 0  # Attempts that were sent, and that no response has ruled out.
         self._has_live_node = False  # The node of the current attempt has answered a probe during it.
@@ -87,7 +88,7 @@ class SubmissionRetry:
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError):
             raise
         except asyncio.CancelledError:  # The pool cancels an attempt on a node that it suspects.
-            if self.may_run_silently or self._has_live_node:
+            if self.may_run_silently() or self._has_live_node:
                 self._record_interruption()
             raise
         except Exception:
