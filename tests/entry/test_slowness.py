@@ -5,7 +5,6 @@ import pytest
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 LONG_OUTPUT = SamplingParams(max_tokens=4000, ignore_eos=True)
 
@@ -112,7 +111,6 @@ def test_slow_disks_stop_adding_holders_to_each_write():
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a cancel waits for a silent driver that had stalled")
 def test_cancel_does_not_wait_long_for_a_silent_driver_that_had_stalled():
     with EntryCluster().start() as cluster:
         driver, other, _ = cluster.entries
@@ -126,5 +124,19 @@ def test_cancel_does_not_wait_long_for_a_silent_driver_that_had_stalled():
         cluster.isolate_machines(driver)
         started_at = cluster.world.now
         assert cluster.cancel_request(other, "request").status == "cancelled"
-        with expect_symptom():
-            assert cluster.world.now - started_at < 5
+        assert cluster.world.now - started_at < 5
+
+
+@pytest.mark.extended
+def test_cancel_has_every_token_of_a_driver_while_all_entry_nodes_stall():
+    with EntryCluster().start() as cluster:
+        starve_entries(cluster, 75)
+        cluster.world.run_for(20)
+        driver, other, _ = cluster.entries
+        for index in range(3):
+            state = cluster.accept_request(driver, str(index), is_idempotent=True, max_tokens=4000)
+            state.subscribe(lambda: None)
+            cluster.world.run_for(3)
+            token_ids = cluster.cancel_request(other, str(index)).token_ids
+            cluster.wait_until(lambda state=state: state.outcome)
+            assert state.token_ids == token_ids

@@ -12,7 +12,7 @@ from stagewire.entry.requests.messages import REQUEST_ACTOR_ID, CancelReply, Can
 from stagewire.entry.requests.progress_query import KnownProgress
 from stagewire.transport.interface import NodeId
 
-CANCEL_TIMEOUT_S = 1.0  # For a driver's answer. Plus `RequestContext.estimate_delay_s` for the call and the decision.
+CANCEL_TIMEOUT_S = 1.0  # For a driver's answer. Plus the round trips and stalls of the call and of the decision.
 MAX_QUERY_COUNT = 3  # A query can overtake a stopped driver's last tokens.
 
 
@@ -72,5 +72,10 @@ class Canceller:
         return 0
 
     def _get_timeout_s(self, request_id: str, node_ids: list[NodeId]) -> float:
-        estimate_delay_s = self._context.estimate_delay_s
-        return CANCEL_TIMEOUT_S + estimate_delay_s(node_ids) + estimate_delay_s(self._context.list_members(request_id))
+        """Only stalls that most members share count, because the others can decide without a single slow driver."""
+        context = self._context
+        member_ids = context.list_members(request_id)
+        round_trips_s = (max(map(context.get_round_trip_s, each), default=0.0) for each in (node_ids, member_ids))
+        allowances_s = sorted(context.get_stall_allowance_s([node_id]) for node_id in member_ids)
+        shared_s = max(allowances_s[: context.get_majority_size(request_id)], default=0.0)
+        return CANCEL_TIMEOUT_S + 2 * sum(round_trips_s) + 2 * shared_s
