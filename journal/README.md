@@ -89,7 +89,7 @@ A file describes the code at the time it was written, so its paths and figures m
 - [Replicating the request log in groups with agreed views](request-log-groups.md)
 - [A model of the request log's protocol](request-log-model.md)
 - [Importing formats 1 to 3, and backups](request-log-migration.md)
-- [Request log format 2: fsyncs, clocks, checksums and erasure](request-log-integrity.md)
+- [Request log format 2: fsyncs, clocks, checksums and erasure](request-log-integrity.md). Its clocks and repairs are superseded by [request-log-groups.md](request-log-groups.md).
 - [The cost of the request log](request-log-speed.md). Its protocol is superseded by [request-log-groups.md](request-log-groups.md).
 - [Replicating and repairing the request log](request-log-replication.md). Superseded by [request-log-groups.md](request-log-groups.md).
 - [Agreed outcomes](agreed-outcomes.md). Superseded by [request-log-groups.md](request-log-groups.md).
@@ -98,9 +98,9 @@ A file describes the code at the time it was written, so its paths and figures m
 ## The HTTP API and its clients
 
 - [Writing tokens to clients](http-streaming.md)
-- [Bounding what a request can cost](http-request-limits.md)
+- [Bounding what a request can cost](http-request-limits.md). Its rule for unknown parameters is superseded: they now get 400.
 - [Output limits and item references](client-defaults.md). Its output limits are superseded by [kv-tiers.md](kv-tiers.md).
-- [How the client leaves a failed entry node](client-failover.md)
+- [How the client leaves a failed entry node](client-failover.md). Partly superseded by [silent-entry-node.md](silent-entry-node.md) and [drivers-on-groups.md](drivers-on-groups.md).
 - [Detecting a silent entry node from measurements](silent-entry-node.md)
 - [Coding agents: the Messages API, and tools that are no functions](client-formats.md)
 - [The logprobs of a prompt](prompt-scoring.md)
@@ -110,7 +110,7 @@ A file describes the code at the time it was written, so its paths and figures m
 ## Prompts, tools and schemas
 
 - [Prompt encoding](prompt-encoding.md)
-- [Tools and grammars](tools-and-grammars.md)
+- [Tools and grammars](tools-and-grammars.md). Partly superseded by [schema-compiler.md](schema-compiler.md) and [grammar-isolation.md](grammar-isolation.md).
 - [The formats of calls, and what follows a result](tool-call-formats.md)
 - [The schema compiler](schema-compiler.md)
 - [Grammar work outside the forward pass](grammar-isolation.md)
@@ -121,7 +121,7 @@ A file describes the code at the time it was written, so its paths and figures m
 ## Models
 
 - [The synthetic model's forward pass](synthetic-model.md)
-- [A real model whose replay equals its decode](reproducible-arithmetic.md)
+- [A real model whose replay equals its decode](reproducible-arithmetic.md). Its arithmetic is superseded by [kernels.md](kernels.md).
 - [Fast kernels with the same bits everywhere](kernels.md)
 - [4-bit weights, published blocks and AMX](integer-matrices.md)
 - [Attention at long contexts](long-context-attention.md)

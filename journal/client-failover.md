@@ -1,5 +1,7 @@
 # How the client leaves a failed entry node
 
+Partly superseded by [silent-entry-node.md](silent-entry-node.md) and [drivers-on-groups.md](drivers-on-groups.md).
+
 ## Problem
 
 A stream should lose at most 500 ms to the death of its entry node. A reset announces itself. A frozen or unplugged node

@@ -1,5 +1,7 @@
 # Bounding what a request can cost
 
+Its rule for unknown parameters is superseded: they now get 400.
+
 Requests share an event loop with the streams and with the failure detector. An 8 MiB body must neither stall that loop
 nor expand without bound. Figures are single runs of `python -m benchmarks.http_api` on a shared, busy machine, with
 30,000 tokens/s offered to 900 streams.

@@ -1,5 +1,7 @@
 # A real model whose replay equals its decode
 
+Its arithmetic is superseded by [kernels.md](kernels.md).
+
 ## Problem
 
 Recovery recomputes positions in chunks, on other machines, and compares the tokens with those already sent. PyTorch

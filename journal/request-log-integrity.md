@@ -1,5 +1,7 @@
 # Request log format 2: fsyncs, clocks, checksums and erasure
 
+Its clocks and repairs are superseded by [request-log-groups.md](request-log-groups.md).
+
 Format 2 came with the commit "Introduce request log format version 2". It only adds columns, so the migration rewrites
 no row.
 

@@ -1,5 +1,7 @@
 # Tools and grammars
 
+Partly superseded by [schema-compiler.md](schema-compiler.md) and [grammar-isolation.md](grammar-isolation.md).
+
 ## Problem
 
 Every request with tools or a schema got 400. The result has to be a function of the stored request, and a stream can
