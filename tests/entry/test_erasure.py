@@ -9,8 +9,9 @@ import pytest
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.testing.simulation.links import LinkConditions
+from stagewire.testing.simulation.storage_checks import read_durable_rows
 from tests.support.disk_log import create_answer, create_request, create_tombstone, open_log
-from tests.support.entry import EntryCluster, list_missing_addresses
+from tests.support.entry import EntryCluster, list_missing_addresses, shorten_tombstones
 from tests.support.filesystems import mount_tmpfs, requires_mount
 
 PROMPT_BYTES = b"\x07" * 20
@@ -82,7 +83,7 @@ def test_request_with_store_false_is_erased_60_s_after_its_outcome():
         cluster.wait_until(lambda: state.outcome)
         cluster.world.run_for(59)
         cluster.verify_request(cluster.entries[1], "request")
-        cluster.world.run_for(1.6)
+        cluster.world.run_for(1.1)
         assert_erased(cluster)
 
 
@@ -146,10 +147,11 @@ def test_full_disks_erase_a_deleted_request(full_count, max_tokens):
         cluster.world.run_for(1)
         cluster.delete_request(cluster.entries[2], "request")
         cluster.isolate_machines(cluster.entries[0])
-        with pytest.raises((RequestNotFoundError, UnavailableError)):
+        with pytest.raises(UnavailableError):  # A 404 needs a majority.
             cluster.resume_request(cluster.entries[0], "request")
+        assert not any(has_content(entry) for entry in cluster.entries)
         cluster.network.heal()
-        cluster.wait_until(lambda: not list_missing_addresses(cluster.entries[0]), 5)
+        cluster.wait_until(lambda: not list_missing_addresses(cluster.entries[0]), 1.5)
         assert_erased(cluster)
         assert len(cluster.get_finish_events("request")) == 1
 
@@ -181,14 +183,16 @@ def test_store_whose_fsyncs_fail_serves_no_deleted_request_and_erases_it_once_th
         entry.disk.failing_fsync_count = 1000
         cluster.delete_request(cluster.entries[1], "request")
         cluster.isolate_machines(entry)
-        with pytest.raises((RequestNotFoundError, UnavailableError)):
+        with pytest.raises(UnavailableError):  # A 404 needs a majority.
             cluster.resume_request(entry, "request")
         with pytest.raises(UnavailableError):  # It cannot confirm that a majority has the tombstone.
             cluster.delete_request(entry, "request")
         entry.disk.failing_fsync_count = 0
-        cluster.network.heal()
         cluster.world.run_for(3)
         assert not has_content(entry)
+        cluster.network.heal()
+        cluster.world.run_for(3)
+        assert_erased(cluster)
 
 
 @requires_mount
@@ -222,3 +226,30 @@ def test_resume_directly_after_a_delete_is_404_although_the_driver_is_distant(en
         cluster.delete_request(cluster.entries[1], "request")
         with pytest.raises(RequestNotFoundError):
             cluster.resume_request(cluster.entries[entry_index], "request")
+
+
+@pytest.mark.extended
+@pytest.mark.simulations
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_expiry_tombstone_on_one_store_does_not_erase_a_later_request_with_its_id(monkeypatch, is_restored):
+    """The store gets the tombstone from a backup, or keeps it while it is cut off."""
+    shorten_tombstones(monkeypatch)
+    with EntryCluster(retention_s=10).start() as cluster:
+        entry, other, remote = cluster.entries
+        earlier = cluster.accept_request(entry, "request", is_idempotent=True)
+        cluster.wait_until(lambda: earlier.outcome and not cluster.count_copies())
+        backup = remote.disk.create_snapshot()
+        cluster.isolate_machines(remote)
+        cluster.wait_until(lambda: not any(read_durable_rows(each.disk) for each in (entry, other)), 90)
+        if is_restored:
+            remote = cluster.restart_entry(remote, backup)
+        assert len(read_durable_rows(remote.disk)) == 1
+        cluster.network.heal()
+        cluster.network.add_conditions(LinkConditions(delay_s=0.2), remote.host)
+        later = cluster.accept_request(entry, "request", is_idempotent=True, user=USER)
+        assert later.record.request_id == earlier.record.request_id
+        cluster.world.run_for(8)
+        for each in cluster.entries:
+            cluster.verify_request(each, "request")
+        cluster.delete_request(entry, "request")
+        assert_erased(cluster)

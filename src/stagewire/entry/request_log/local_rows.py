@@ -2,9 +2,11 @@
 
 import asyncio
 import sqlite3
+from collections import deque
 from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from stagewire.entry.request_log import tables
 from stagewire.entry.request_log.acceptor import Acceptor, AcceptorContext, RegisterChange
@@ -18,6 +20,8 @@ from stagewire.entry.request_log.tables import GroupState
 from stagewire.entry.request_log.view_table import ViewTable
 from stagewire.entry.request_log.views import TimedView, View
 
+MAX_UNWRITTEN_TOMBSTONE_COUNT = 10_000  # Older ones are copied from the other members.
+
 T = TypeVar("T")
 
 
@@ -29,6 +33,7 @@ class LocalRows:
         # That an outcome is decided needs no fsync of its own. The next transaction records it, before anything else.
         self.publications: list[Publish] = []
         self.publication_added = asyncio.Event()
+        self._unwritten_tombstones: deque[Publish] = deque(maxlen=MAX_UNWRITTEN_TOMBSTONE_COUNT)
         self._store = store
         self._views = views
         views.subscribers.append(self._handle_view)
@@ -49,6 +54,10 @@ class LocalRows:
             self._remove_unfinished(request_id)
         for change in changes:
             self._handle_change(change)
+        views = self._views.views
+        tombstones = [replace(each, view_id=views[each.group_id].view_id) for each in self._unwritten_tombstones]
+        self._unwritten_tombstones.clear()
+        await self.run_operations(tombstones)
 
     async def run_transaction(
         self,
@@ -97,10 +106,13 @@ class LocalRows:
         async def run_part(reserve_fraction: float, indexes: list[int]) -> None:
             part = [operations[index] for index in indexes]
             group_ids = dict.fromkeys(operation.group_id for operation in part)
-            with suppress(DiskError):
+            try:
                 results = await self.run_transaction(
                     group_ids, lambda each: each.run_operations(part), reserve_fraction
                 )
+            except DiskError:
+                self._unwritten_tombstones += (op for op in part if isinstance(op, Publish) and op.value.erasure_reason)
+            else:
                 for index, result in zip(indexes, results, strict=True):
                     # In a view of two, one reply with a decided row suffices.
                     is_decided = isinstance(result, RegisterReply) and result.register.is_decided

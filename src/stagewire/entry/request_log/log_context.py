@@ -14,8 +14,6 @@ from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.store_calls import StoreCalls
 from stagewire.entry.request_log.view_table import ViewTable
 
-EXPIRY_MARGIN_S = 0.5  # A node's group time may lag that of a member by the delay of a message.
-
 
 class LogContext:
     def __init__(self, actor: Actor, disk: Disk, retention_s: float) -> None:
@@ -38,5 +36,5 @@ class LogContext:
         """`lifetime_s` is set exactly if the request has ended."""
         if lifetime_s is None:
             return Value(nonce, msgspec.msgpack.encode(content))
-        expires_at_ms = round(1000 * (self.views.get_time_s(group_id) + max(lifetime_s, 0.0) + EXPIRY_MARGIN_S))
+        expires_at_ms = round(1000 * (self.views.get_time_s(group_id) + max(lifetime_s, 0.0)))
         return Value(nonce, msgspec.msgpack.encode(content), expires_at_ms, is_ephemeral=lifetime_s <= ERASURE_DELAY_S)
