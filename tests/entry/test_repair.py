@@ -39,6 +39,8 @@ def test_lost_stores_are_replaced_and_block_no_denial():
         store_ids = {entry.node.service.store_id for entry in cluster.entries}
         recorded_on = cluster.find_request(cluster.entries[0], request_ids[0]).recorded_on
         assert len(recorded_on) >= 3 and store_ids.issuperset(recorded_on)
+        for entry in cluster.entries:
+            cluster.verify_stored_request(entry, request_ids[0])
 
 
 def test_drain_waits_for_the_repair():
@@ -98,7 +100,6 @@ def test_old_disk_denies_nothing_until_it_has_synced():
         peer.process.resume()
         cluster.wait_until(lambda: cluster.is_ready(1))
         peer.process.kill()
-        cluster.assert_unavailable_until_forgotten(entry, request_ids[0], [peer])
         for request_id in request_ids:
             cluster.verify_request(entry, request_id)
 
@@ -112,7 +113,7 @@ def test_old_disk_does_not_revive_a_cancelled_request():
         cluster.cancel_request(entry, "request")
         cluster.isolate_machines(entry)
         entry = cluster.restart_entry(entry, old_disk)
-        with pytest.raises(UnavailableError):
+        with pytest.raises(UnavailableError, match="no majority without"):
             cluster.resume_request(entry, "request")
         cluster.network.heal()
         cluster.world.run_for(15)

@@ -93,6 +93,7 @@ class StoreDirectory:
         self._started_at = self._clock.now()
         self._started_unix_time = self._clock.get_unix_time()
         self.drain_started_at = math.inf
+        self.first_contact_at = math.inf  # When another store first answered.
         self._may_return = False
         self._ticked_at = self._stalled_at = self._started_at
         self._failure_times: dict[StoreId, float] = {}  # When each store stopped answering or writing.
@@ -295,6 +296,7 @@ class StoreDirectory:
             other.status_requested.set()
         elif other is None or reply.status != peer.status:
             self.responsive_peers[store_id] = peer
+            self.first_contact_at = min(self.first_contact_at, self._clock.now())
             self.forgotten_members = {each for each in self.forgotten_members if each[1] != store_id}
             self._set_status(peer, reply.status)
         peer.status, peer.status_asked_at = reply.status, sent_at

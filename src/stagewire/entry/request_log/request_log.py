@@ -37,7 +37,7 @@ from stagewire.entry.request_log.views import View
 from stagewire.errors import UsageError
 
 FORGET_TIMEOUT_S = 10.0
-JOIN_TIMEOUT_S = 10.0  # A node that has nothing to copy is healthy after this long, even if no group has added it.
+JOIN_TIMEOUT_S = 10.0  # From `first_contact_at`. A node with nothing to copy is then healthy, even outside its groups.
 
 T = TypeVar("T")
 
@@ -241,7 +241,8 @@ class RequestLog:
             return "insufficient_entry_nodes"
         if not self._has_joined:
             views, uptime_s = self._views.active_views.values(), self.stores.uptime_s
-            may_join = uptime_s < JOIN_TIMEOUT_S and any(map(self._may_join, views))
+            contact_s = self.context.clock.now() - self.stores.first_contact_at
+            may_join = contact_s < JOIN_TIMEOUT_S and any(map(self._may_join, views))
             may_join |= uptime_s < GROUP_TIMEOUT_S and self.stores.is_discovering
             self._has_joined = not (may_join or self._actor.transfer.fetching_count)
         return None if self._has_joined else "entry_node_syncing"
