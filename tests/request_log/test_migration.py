@@ -280,10 +280,14 @@ def test_damaged_row_counts_as_a_silent_store(cluster, version):
     cluster.wait_for_import()
 
 
-def test_full_disks_serve_their_old_answers(cluster):
+@pytest.mark.parametrize("full_count", [1, 3])
+def test_full_disks_serve_their_old_answers(cluster, full_count):
     cluster.create_disks(*[[create_row()]] * 3, version=2)
-    cluster.disks[0].is_full = True
-    assert read_status(cluster.start_stores(0, 1, 2)[0]) == "completed"
+    for disk in cluster.disks[:full_count]:
+        disk.is_full = True
+    assert [read_status(node) for node in cluster.start_stores(0, 1, 2)] == ["completed"] * 3
+    for disk in cluster.disks[1:]:
+        disk.is_full = False
     cluster.wait_for_import()
 
 

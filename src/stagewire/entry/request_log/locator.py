@@ -9,7 +9,7 @@ from stagewire.entry.request_log.interface import MIN_STORE_COUNT, KeyLookup, Lo
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Announcement
 from stagewire.entry.request_log.proposer import RETRY_TIMEOUT_S, Proposer, Result, create_unavailable_error
-from stagewire.entry.request_log.views import TimedView, View, create_first_view
+from stagewire.entry.request_log.views import Member, TimedView, View, create_first_view
 
 GROUP_TIMEOUT_S = 2.0  # Then a shard whose groups are silent gets another one.
 PEER_TIMEOUT_S = 0.2  # For a peer that membership knows, but that has not answered yet.
@@ -121,7 +121,7 @@ class Locator:
             elif elapsed_s >= GROUP_TIMEOUT_S or not (
                 stores.is_discovering or any(self._groups.may_answer_soon(view, GROUP_TIMEOUT_S) for view in views)
             ):
-                return self._create_group(shard)
+                return self.create_group(shard, stores.choose_members(shard))
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def _find_available_view(self, shard: int) -> View | None:
@@ -133,10 +133,9 @@ class Locator:
             return False
         return self._groups.can_accept_requests(view)
 
-    def _create_group(self, shard: int) -> View:
-        members = self._stores.choose_members(shard)
+    def create_group(self, shard: int, members: tuple[Member, ...]) -> View:
         for view in self._views.list_shard_views(shard):  # Another group of the same members would be no faster.
-            if view.members == members and self._groups.can_accept_requests(view):
+            if view.members == members and self._groups.has_majority(view):
                 return view
         view = create_first_view(shard, self._views.get_next_generation(shard), members, self._context.retention_s)
         self._views.learn_views([TimedView(view, 0.0)])

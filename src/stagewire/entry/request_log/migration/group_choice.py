@@ -7,13 +7,15 @@ import asyncio
 from contextlib import suppress
 
 from stagewire.actor import CallError
+from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.ids import SHARD_COUNT
-from stagewire.entry.request_log.interface import StoreId
+from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoreId
 from stagewire.entry.request_log.locator import Locator
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Announcement
 from stagewire.entry.request_log.migration.old_stores import ImportVote, OldStores
 from stagewire.entry.request_log.old_roster import RosterState
+from stagewire.entry.request_log.views import View, choose_members
 
 
 class GroupChooser:
@@ -29,17 +31,28 @@ class GroupChooser:
         return is_majority and self._roster.is_conclusive(required_stores - store_ids)
 
     async def choose_groups(self) -> None:
-        """Run one round. Raise `UnavailableError` if too few stores can write."""
+        """Run one round. Raise `UnavailableError` if too few stores answer."""
         self._ballot_counter += 1
         ballot = (self._ballot_counter, self._context.create_random_id(), 0)
         if not (votes := await self._collect_votes(ImportVote(ballot))):
             return
         views = max(votes, key=lambda vote: vote.ballot).views or tuple(
-            await asyncio.gather(*map(self._locator.choose_group, range(SHARD_COUNT)))
+            await asyncio.gather(*map(self._choose_group, range(SHARD_COUNT)))
         )
         if await self._collect_votes(ImportVote(ballot, ballot, views)):
             self._roster.merge_state(RosterState(views=views))
             self._context.stores.announce(Announcement(has_new_status=True))
+
+    async def _choose_group(self, shard: int) -> View:
+        """Full stores may form it, since a client's read imports its request into their reserve."""
+        try:
+            return await self._locator.choose_group(shard)
+        except UnavailableError:
+            peers = self._context.stores.local_peer, *self._context.stores.responsive_peers.values()
+            members = choose_members(shard, (peer.create_member() for peer in peers if not peer.is_draining))
+            if len(members) < MIN_STORE_COUNT:
+                raise
+            return self._locator.create_group(shard, members)
 
     async def _collect_votes(self, request: ImportVote) -> list[ImportVote]:
         """Return no vote without a quorum."""
