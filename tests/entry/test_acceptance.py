@@ -6,7 +6,9 @@ import pytest
 
 from stagewire.entry.errors import OverloadedError, UnavailableError
 from stagewire.entry.scheduler.admission import create_refusal
+from stagewire.testing.simulation.storage_checks import count_durable_copies
 from tests.support.entry import EntryCluster, create_record
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def assert_refused(cluster, entry, request_id, max_duration_s, **options):
@@ -114,15 +116,47 @@ def test_one_faulty_store_does_not_delay_acceptance(has_groups, fault, entry_cou
             cluster.verify_request(entry, f"request-{index}")
 
 
-def test_two_stores_accept_requests_when_the_other_three_are_silent():
+@pytest.mark.parametrize("is_idempotent", [False, True])
+def test_two_stores_accept_requests_when_the_other_three_are_silent(is_idempotent):
     with EntryCluster().start(entry_count=5) as cluster:
         for peer in cluster.entries[2:]:
             peer.process.kill(silent=True)
         for index in range(4):
             started_at = cluster.world.now
-            cluster.accept_request(cluster.entries[0], f"request-{index}", is_idempotent=True)
-            assert cluster.world.now - started_at < (0.5 if index else 5)
-            assert cluster.count_copies()[f"request-{index}"] == 2
+            state = cluster.accept_request(cluster.entries[0], f"request-{index}", is_idempotent=is_idempotent)
+            assert cluster.world.now - started_at < (0.5 if index else 4.1)
+            assert count_durable_copies(entry.disk for entry in cluster.entries)[state.record.request_id] == 2
+        cluster.world.run_for(3)
+        for index in range(4):
+            cluster.verify_request(cluster.entries[1], f"request-{index}")
+        assert len(cluster.world.get_events("request_finished")) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="prompts wait for the timeouts of a silent majority")
+def test_first_prompt_does_not_wait_for_a_silent_majority():
+    with EntryCluster().start(entry_count=5) as cluster:
+        for peer in cluster.entries[2:]:
+            peer.process.kill(silent=True)
+        started_at = cluster.world.now
+        cluster.accept_request(cluster.entries[0], "request")
+        with expect_symptom():
+            assert cluster.world.now - started_at < 0.5
+
+
+def test_prompt_that_moved_to_another_group_runs_once_after_the_majority_returns():
+    with EntryCluster().start(entry_count=5) as cluster:
+        cluster.create_groups(cluster.entries[0], ["request"])
+        for peer in cluster.entries[2:]:
+            peer.process.pause()
+        state = cluster.accept_request(cluster.entries[0], "request")
+        for peer in cluster.entries[2:]:
+            peer.process.resume()
+        cluster.world.run_for(10)
+        for entry in cluster.entries:
+            cluster.verify_request(entry, "request")
+        events = cluster.world.get_events("request_finished", status="completed")
+        assert [event["request_id"] for event in events] == [state.record.request_id]
+        assert cluster.count_drivers() == cluster.sum_statistic("requests_followed") == 0
 
 
 def test_full_disks_refuse_new_requests_and_lose_no_accepted_one():
