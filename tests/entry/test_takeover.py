@@ -159,7 +159,7 @@ def test_requests_survive_a_power_loss_of_all_entry_nodes(run_time_s):
 def test_holder_finishes_the_request_of_a_driver_that_reaches_no_pipeline(has_client):
     with EntryCluster().start() as cluster:
         entry = cluster.entries[0]
-        state = cluster.accept_request(entry, "request", max_tokens=400)
+        state = cluster.accept_request(entry, "request", max_tokens=200)
         if has_client:
             state.subscribe(lambda: None)
         cluster.world.run_for(0.5)
@@ -409,6 +409,22 @@ def test_token_mismatch_between_two_drivers_fails_the_request():
         cluster.wait_until(lambda: all(state.outcome for state in states))
         states.append(cluster.find_request(cluster.entries[2], "request"))
         assert [state.outcome.error_code for state in states] == ["token_mismatch"] * 3
+
+
+def test_token_mismatch_that_only_the_decided_outcome_shows_is_a_provisional_end():
+    with EntryCluster().start() as cluster:
+        states = [cluster.accept_request(cluster.entries[0], "request")]
+        cluster.world.run_for(0.3)
+        states.append(cluster.resume_request(cluster.entries[1], "request"))
+        states[1].token_ids[3] += 1
+        for state in states:
+            state.subscribe(lambda: None)
+        cluster.wait_until(lambda: all(state.outcome for state in states))
+        stored = cluster.find_request(cluster.entries[2], "request")
+        ends = {
+            (state.token_ids == stored.token_ids, state.outcome.error_code, state.is_provisional) for state in states
+        }
+        assert (stored.status, ends) == ("completed", {(True, None, False), (False, "token_mismatch", True)})
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])

@@ -456,7 +456,10 @@ class Driver:
         elif self._tokens.conflicts_with(tokens) or (
             outcome.status == "completed" and len(self.state.token_ids) > tokens.end_index
         ):
-            outcome = create_mismatch_outcome(outcome.finished_at)
+            mismatch = create_mismatch_outcome(outcome.finished_at)
+            if outcome.error_code != mismatch.error_code:  # The status keeps `outcome`.
+                self._publish_provisional(mismatch)
+            outcome = mismatch
         self._append_tokens(tokens)
         self._finish_request(outcome)
 
