@@ -68,3 +68,53 @@ saw no starting stream, and a warmup of 0.1 s ended whether or not tokens had co
 
 It only swaps one member for a spare, once traffic has measured it. Link groups and round trips regroup pipelines that have
 no spare or no traffic yet, and blocked links carry nothing to compare. All three stay.
+
+## Tests that the request log's rebuild ported
+
+Each test of 0.4.3 that the [rebuild](request-log-groups.md) changed or deleted was compared with its successor, by someone
+who wrote neither. The original assertion was put back and run.
+
+### The original failed, and the code was wrong
+
+| Loosening | Cause | Fix |
+|---|---|---|
+| `store: false` is 404 after 60.6 s, not 60.1 | Every expiry had a margin of 0.5 s for the lag of a node's group time. | The margin is deleted. The 40 random histories allow an erasure 0.1% early, and pass. An expiry can now be early by that lag: 0.1 s and a message's delay. |
+| Prompts beside three silent stores of five have an idempotency key | One without a key got 503 after 2.5 s. It has no lookup, so its write meets the silence, and its id names the group. | It moves to another group under a new id, and the first id fails if its write ever takes effect. It can run twice only if a majority has that write and the accepting node dies first, as after a 503 and a retry. |
+| The network heals before a store whose fsyncs had failed must erase | The store dropped the tombstone, and kept the content while it was cut off. | It writes its last 10,000 failed tombstones when the disk recovers. |
+| A restored store needs `forget` if its only peer dies just after `/health` passes | The 10 s for joining counted from its start, which it had spent alone. It was healthy 40 ms before its view change. | They count from the first answer of a peer. |
+| One of three disks is full in an upgrade, not all | The import needed two writable stores to form its groups, so every old answer was 503. | Full stores may form them. |
+| A driver resends its tokens, so that their mismatch is seen before the outcome | Otherwise the other client got a final `token_mismatch`, while the status was `completed`. | That end is provisional. The status cannot change, because an outcome is final. |
+
+### The original fails, and is expected to
+
+| Test | Why it was not fixed |
+|---|---|
+| `test_first_prompt_does_not_wait_for_a_silent_majority`: 4.0 s against 0.5 | A call times out after 2 s, and a group is created 2 s later. 0.4.3 wrote to any other store. Creating a group after 0.5 s would do so at every stall, and each further group lets a key run again. |
+| `test_expiry_tombstones_do_not_fill_a_disk` | A store that drops a tombstone alone lets a member with a stale running row rerun the request. An earlier horizon is safe from that, but also drops the tombstones of deletes. It needs a second horizon in the view, and free space in the status. A tombstone takes 245 bytes. |
+| `test_last_store_hands_over_a_tombstone_that_a_lost_store_needs` | No view records which former members still have rows. |
+
+### The design excludes the original
+
+| 0.4.3 | Now | Reason |
+|---|---|---|
+| A cut-off node with a tombstone answers 404 | 503, and 404 within 1.5 s of the healing. The tests accepted either, and now require these. | One store's tombstone may be unacknowledged, or belong to an earlier request with the key. |
+| An id is found directly after two halves of a cold start meet | 503 for 1 s. The test waited 3 s. | Only gossip reveals the group. Waiting for it would delay every such 503 in a partition. |
+| Requests are served after the loss of a majority | 503 until `forget`, and each test then reads the answer | The others may be cut off and deciding. |
+| A stream on a cut-off node ends as its status does | It completes provisionally, and the status is `stage_unavailable`. The test accepted any status. | The majority refuses on time, and cannot know of the stream. |
+| `recorded_on` lists every holder | At least a majority. The test now reads all five disks. | A read waits for no more. |
+| A lone node takes over, or resumes without a prompt | It does neither | It could record no outcome, and cannot know of a DELETE. |
+| A retry is 503 while its holders are down | It runs in a new group | Otherwise no prompt with a key would be accepted there. |
+| A log whose migration cannot be written is readable | The node does not start, unless the reserve has room | Format 4 needs its tables. |
+| The prefix cache is limited to 8 contexts | It uses the free budget. The test checks that a reservation evicts none of it. | [Long conversations](kv-tiers.md) did not fit. |
+
+### The original passes
+
+Restored: the slow rebuild of the indexes, the tombstone on one store, the failure after its driver's release, the slow fsyncs of
+a refused prompt, and 200 tokens in the takeover from a driver without a pipeline. The scenario with full disks fills them once
+again. `test_unfinished_request_survives_holders_that_return_in_turn` had lost its fault without an edit: all of its five nodes
+had become holders. It now has seven.
+
+`test_closed_connection.py` stays deleted. Its mark was not strict, so it could not fail, and `test_inconclusive_refusals.py` checks
+that such a prompt gets no 429. The marks with `raises=`, the saturation tests and the client tests lost nothing.
+
+`echo` weakens nothing. 0.4.3 refused it, and kept every prompt until the request's erasure.

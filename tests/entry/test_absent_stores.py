@@ -3,6 +3,8 @@
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.request_log import tables
+from stagewire.entry.request_log.disk import CorruptionError
 from stagewire.entry.request_log.registers import RowState
 from tests.support.entry import EntryCluster, list_missing_addresses
 
@@ -41,7 +43,7 @@ def assert_denied(cluster):
 
 
 def test_unfinished_request_survives_holders_that_return_in_turn():
-    with EntryCluster(retention_s=15, stall_timeout_s=5).start(entry_count=5) as cluster:
+    with EntryCluster(retention_s=15, stall_timeout_s=5).start(entry_count=7) as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=200)
         cluster.world.run_for(0.2)
         holders = cluster.list_holders("request")
@@ -250,3 +252,22 @@ def test_request_on_one_surviving_disk_continues_beside_nodes_at_new_addresses()
         cluster.assert_unavailable_until_forgotten(survivor, "request", entries[1:])
         cluster.wait_until(lambda: cluster.world.get_events("request_finished"), 35)
         cluster.verify_request(survivor, "request")
+
+
+def test_rebuild_of_the_indexes_may_outlast_the_disk_timeout(monkeypatch):
+    with EntryCluster().start() as cluster:
+        (request_id,), entry = cluster.complete_requests(1), cluster.entries[0]
+        repair_tables, repair_times = tables.repair_tables, []
+
+        def repair_slowly(connection, damaged_row_ids):
+            repair_times.append(cluster.world.now)
+            repair_tables(connection, damaged_row_ids)
+            entry.disk.is_hung = True
+            cluster.world.call_later(8, setattr, entry.disk, "is_hung", False)
+
+        monkeypatch.setattr(tables, "repair_tables", repair_slowly)
+        store = entry.node.service.log.context.store
+        entry.process.run(store._handle_disk_error, CorruptionError("database disk image is malformed"))
+        cluster.wait_until(lambda: cluster.sum_statistic("request_log_writable") == 3, 15)
+        assert repair_times == [pytest.approx(cluster.world.now - 8, abs=1)]
+        cluster.verify_stored_request(entry, request_id)

@@ -5,6 +5,7 @@ from contextlib import suppress
 import pytest
 
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.registers import RowState
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.client import capture_response
@@ -160,6 +161,21 @@ def test_one_id_that_ends_on_two_nodes_before_its_acceptance_is_counted_once():
         assert len(cluster.world.get_events("request_finished")) == 12
 
 
+def test_failure_that_becomes_final_after_its_driver_has_released_the_request_is_counted():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        cluster.accept_request(entry, "request", max_tokens=400)
+        for other in others:
+            other.disk.fsync_latency_s = 0.1
+        driver, query = cluster.get_driver(entry), f"SELECT 1 FROM registers WHERE state = {RowState.PROPOSED}"
+        entry.process.run(driver.handle_error, "stage_unavailable", "no pipeline")
+        assert cluster.world.run_until(lambda: entry.disk.query_durable_rows(query), 1, interval_s=0)
+        assert entry.node.service.list_active_states()
+        entry.process.run(driver.release_request)
+        cluster.world.run_for(1)
+        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["failed"]
+
+
 def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():
     with EntryCluster().start() as cluster:
         hosts = [entry.host for entry in cluster.entries]
@@ -191,8 +207,9 @@ def test_end_of_a_stream_on_a_cut_off_entry_node_equals_the_status_or_is_provisi
         cluster.verify_completion()
         cluster.world.run_for(20)
         assert not cluster.find_stream_violations()
-        (status,) = set(list_statuses(cluster, client.request_id))
-        assert client.is_provisional or status == client.stream.outcome
+        assert client.is_provisional  # The majority had no pipeline for `stall_timeout_s`.
+        assert list_statuses(cluster, client.request_id) == ["failed"] * 3
+        assert [event["error_code"] for event in cluster.world.get_events("request_finished")] == ["stage_unavailable"]
         assert not any(entry.node.service.list_active_states() for entry in cluster.entries)
 
 
@@ -262,3 +279,15 @@ def test_idempotent_request_whose_acknowledgements_were_late_does_not_run():
         cluster.world.run_for(30)
         with expect_symptom():
             assert not cluster.world.get_events("request_finished", status="completed")
+
+
+def test_idempotent_request_whose_fsyncs_are_slow_does_not_run():
+    with EntryCluster().start() as cluster:
+        for entry in cluster.entries[1:]:
+            entry.disk.fsync_latency_s = 3
+        with pytest.raises(UnavailableError):
+            cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
+        for entry in cluster.entries:
+            entry.disk.fsync_latency_s = 0.002
+        cluster.world.run_for(30)
+        assert not cluster.world.get_events("request_finished", status="completed")

@@ -85,9 +85,9 @@ def test_request_of_another_group_is_found_during_a_cold_start():
         cluster.world.run_for(1)
         cluster.accept_request(entries[0], "request")
         cluster.network.heal()
-        with suppress(UnavailableError):  # Its group is not known yet.
+        with suppress(UnavailableError):  # Gossip has not reported a member of its group yet.
             assert cluster.find_request(entries[1], "request").status == "paused"
-        cluster.world.run_for(3)
+        cluster.world.run_for(1)
         assert cluster.find_request(entries[1], "request").status == "paused"
 
 

@@ -25,6 +25,7 @@ def test_heartbeat_that_follows_a_cancel_does_not_block_a_drain():
             drained[0].process.spawn(call) if drained[0].process.is_alive else call.close()
             cluster.world.run_for(0.12)
         cluster.wait_until(lambda: cluster.entries == [driver], 10)
+        assert cluster.find_request(driver, "0").status == "cancelled"
 
 
 def test_damaged_row_is_restored_after_a_long_downtime():

@@ -4,14 +4,16 @@ import os
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.config import Config, ModelConfig, StageConfig
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
+from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.host import MemoryPool, SystemHost
 from stagewire.pipeline.kv_cache.budget import MIN_SHRUNK_BUDGET_BYTES, MemoryBudget
 from stagewire.pipeline.messages import count_blocks
-from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.host import SimulatedHost
 
 GIB = 2**30
@@ -36,6 +38,22 @@ def test_budget_below_one_context_is_refused():
 def test_budget_of_one_context_is_enough_for_any_output_limit():
     config = Config(model=ModelConfig(max_context_tokens=8192), stage=StageConfig(kv_budget_mib=2.2))
     assert create_budget(config).compute_capacity(0) >= count_blocks(8192)
+
+
+def test_large_output_limits_fit_the_default_budget_without_evicting_the_prefix_cache():
+    config = Config(model=ModelConfig(kv_bytes_per_token=256, max_context_tokens=8192))
+    assert create_budget(config, GIB).compute_capacity(0) >= 200 * count_blocks(1000 + 4096)
+    config = replace(
+        SMALL_CONFIG, model=replace(SMALL_CONFIG.model, max_context_tokens=1024), stage=StageConfig(kv_budget_mib=0.05)
+    )
+    with SimulatedCluster(config=config).start() as cluster:
+        cluster.submit_request(range(800), SamplingParams(1))
+        cluster.verify_completion()
+        client = cluster.submit_request([7], SamplingParams(1000, ignore_eos=True))
+        cluster.wait_until(lambda: client.stream.texts)
+        statistics = cluster.stages[0].node.get_statistics()
+        assert statistics["kv_cache_usage_perc"] > 0.75  # Reserved, of 81 blocks.
+        assert statistics["kv_blocks_stored"] == count_blocks(800)
 
 
 def test_default_budget_is_at_most_half_of_the_memory():

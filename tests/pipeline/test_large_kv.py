@@ -70,6 +70,7 @@ def test_large_copies_wait_while_an_interrupted_stream_is_replayed(cluster):
     cluster.world.run_for(killed_at + 0.4 - cluster.world.now)
     assert len(table.sequences) == len(clients)
     with expect_symptom():
+        assert table.copies.list_uncopied_requests()
         assert table.sender.copied_bytes == copied_bytes
     cluster.verify_completion()
     assert table.sender.copied_bytes > copied_bytes

@@ -1,10 +1,14 @@
 """View changes on disks that have no free page."""
 
+import itertools
+from contextlib import nullcontext
+
 import pytest
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log import view_change, views
 from stagewire.entry.request_log.ids import format_request_id
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.request_log import LogCluster, generate_keys
 
 RETENTION_S = 20.0
@@ -51,3 +55,19 @@ def test_prompt_that_exceeds_the_reserve_survives_view_changes_and_can_end(clust
     assert node.get_view(request).epoch == 2
     node.run(node.log.erase_request(node.decide_request(request)))
     assert node.read_request(request).status == "erased"
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a disk that fills up drops no tombstone early")
+def test_expiry_tombstones_do_not_fill_a_disk():
+    """In each round, 80 answers expire, and their tombstones become 61 s old."""
+    with LogCluster(retention_s=1.0) as cluster:
+        node, keys = cluster.start().nodes[0], generate_keys(0, "k" * 400)
+        for each in cluster.nodes:
+            each.disk.max_page_count, each.disk.reserve_page_count = 2**20 // 1024, RESERVE_PAGE_COUNT
+        for round_index in range(15):
+            with expect_symptom(UnavailableError) if round_index else nullcontext():
+                for key in itertools.islice(keys, 80):
+                    node.complete_request(key, lifetime_s=1.0)
+            cluster.world.run_for(62)
+        assert cluster.is_stable()
