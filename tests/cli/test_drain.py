@@ -2,7 +2,9 @@
 
 import json
 import subprocess
+from http.client import IncompleteRead
 from subprocess import PIPE
+from urllib.request import Request, urlopen
 
 import pytest
 
@@ -82,3 +84,25 @@ def test_drain_waits_for_a_stream_until_a_second_command_gives_a_timeout():
             assert "its streams have not ended yet (1 left)" in drain.stderr.readline()
             assert run_command("drain", entry.spec.address, "--timeout", "0.5", **key).returncode == 0
             assert drain.wait() == 0
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("has_timeout", [False, True])
+def test_drain_waits_for_a_client_that_is_megabytes_behind_a_finished_answer(has_timeout):
+    model = ModelConfig(name="x" * 4000, stage_count=1, max_output_tokens=3000)  # Each event repeats the name.
+    body = json.dumps({"prompt": "Hello", "max_tokens": 3000, "ignore_eos": True, "stream": True}).encode()
+    with LocalCluster(Config(model=model, compute=ComputeConfig(0.0)), pipeline_count=1) as cluster:
+        entry, key = cluster.entries[0], {"STAGEWIRE_CLUSTER_KEY": cluster.cluster_key}
+        entry.is_exit_expected = True
+        with urlopen(Request(f"{entry.url}/v1/completions", body)) as response, Client(entry.url) as client:
+            request_id = response.headers["X-Request-Id"]
+            cluster.wait_until(lambda: client.get_request(request_id)["status"] == "completed", "the answer's end")
+            with subprocess.Popen(**build_command("drain", entry.spec.address, **key), stderr=PIPE) as drain:
+                assert any("their whole answers yet (1 left)" in line for line in drain.stderr)
+                if has_timeout:
+                    assert run_command("drain", entry.spec.address, "--timeout", "0", **key).returncode == 0
+                    with pytest.raises((IncompleteRead, ConnectionResetError)):
+                        response.read()
+                else:
+                    assert response.read().endswith(b"data: [DONE]\n\n")
+                assert drain.wait() == 0

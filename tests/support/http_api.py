@@ -221,7 +221,8 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         get_cluster_keys=lambda: service.cluster_keys,
         get_statistics=lambda: {"num_requests_running": 3, "requests_accepted_total": 7},
     )
-    async with serve_api(context, address, certificate=certificate) as port:
+    async with serve_api(context, address, certificate=certificate) as listener:
+        port = listener.port
         url = f"{'https' if certificate else 'http'}://127.0.0.1:{port}"
         async with create_session(url) as session:
             yield SimpleNamespace(service=service, events=events, port=port, url=url, session=session, context=context)

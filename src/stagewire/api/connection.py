@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import logging
+import select
 import socket
 import struct
 from time import monotonic
 from typing import cast
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
+from aiohttp.abc import AbstractStreamWriter
 
 READ_BUFFER_BYTES = 32 * 2**10
 MAX_HEAD_BYTES = 32 * 2**10
@@ -47,6 +49,7 @@ class HttpConnection(web.RequestHandler):
         self._head_bytes: int | None = 0  # None from the end of a head until the end of its response.
         self._head_suffix = b""
         self._resets_on_close = False
+        self._writer: AbstractStreamWriter | None = None  # While a handler runs.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -90,19 +93,34 @@ class HttpConnection(web.RequestHandler):
                 return
         super().data_received(data)
 
-    def start_request(self, *, is_close_delimited: bool) -> None:
+    def start_request(self, request: web.Request) -> None:
         """If a close would mark the end of the response, as in HTTP/1.0, a crash must reset the connection."""
-        self._set_reset_on_close(is_close_delimited)
+        self._set_reset_on_close(request.version < HttpVersion11)
+        self._writer = request.writer
         self._stop_head_timer()
         self._head_bytes = None
         self._idle_connections.pop(self, None)
 
     def finish_request(self, *, is_body_complete: bool) -> None:
+        self._writer = None
         if self in self._connections:
             self._idle_connections[self] = monotonic()
             self._set_reset_on_close(False)
         if is_body_complete:
             self._head_bytes, self._head_suffix = 0, b""
+
+    def has_unsent_response(self) -> bool:
+        """Return whether a response has begun, and the process's exit would truncate it."""
+        if (transport := self._open_transport) is None:
+            return False
+        if transport.get_write_buffer_size() or (self._writer is not None and self._writer.output_size):
+            return True
+        # The size of a TLS transport's buffer omits the encrypted bytes that wait for a full socket.
+        poller, client_socket = select.poll(), transport.get_extra_info("socket")
+        if client_socket is None or client_socket.fileno() < 0:
+            return False
+        poller.register(client_socket.fileno(), select.POLLOUT)
+        return not poller.poll(0)
 
     def abort_connection(self) -> None:
         """Close with a TCP reset, which no client can mistake for the end of a response."""

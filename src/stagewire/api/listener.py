@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from time import monotonic
 from typing import cast
 
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from stagewire.api.body_reader import ReadPacer
@@ -61,6 +61,9 @@ class Listener:
             await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)  # A connection that was just accepted may send its request.
             for connection in list(self._idle_connections):
                 connection.force_close()
+
+    def count_unsent_responses(self) -> int:
+        return sum(connection.has_unsent_response() for connection in self._connections)
 
     def stop_accepting(self) -> None:
         self._close_socket()
@@ -152,7 +155,7 @@ async def serve_routes(
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         connection = cast(HttpConnection, request.protocol)
-        connection.start_request(is_close_delimited=request.version < HttpVersion11)
+        connection.start_request(request)
         try:
             response = await handler(request)
         except asyncio.CancelledError:

@@ -14,7 +14,7 @@ from stagewire.api.context import ApiContext
 from stagewire.api.errors import ERASED_HEADER, MAY_EXIST_HEADERS, RETRY_HEADERS, ApiError, RefusalError
 from stagewire.api.generation_routes import GenerationRoutes
 from stagewire.api.latency import LatencyMetrics
-from stagewire.api.listener import serve_routes
+from stagewire.api.listener import Listener, serve_routes
 from stagewire.api.metrics import PROCESS_REGISTRY
 from stagewire.api.node_routes import NodeRoutes
 from stagewire.api.refusal_log import RefusalLog
@@ -36,8 +36,8 @@ def check_http_address(http_address: str, authenticator: Authenticator) -> None:
 @contextlib.asynccontextmanager
 async def serve_api(
     context: ApiContext, http_address: str, *, certificate: ServerCertificate | None = None
-) -> AsyncIterator[int]:
-    """Serve the API until the block exits, and yield the port."""
+) -> AsyncIterator[Listener]:
+    """Serve the API until the block exits."""
     authenticator, environment = context.authenticator, context.membership.environment
     check_http_address(http_address, authenticator)
     latency, usage = LatencyMetrics(), UsageMetrics()
@@ -66,7 +66,7 @@ async def serve_api(
             observe_response=usage.count_response,
             observe_error=RefusalLog(environment).record_refusal,
         ) as listener:
-            yield listener.port
+            yield listener
 
 
 def _translate_error(log: EventLog, sampler: ActivitySampler, error: Exception) -> ApiError:

@@ -65,9 +65,10 @@ def run_entry(arguments: list[str]) -> None:
             node.remember_seeds(options.data_dir)
             await start_node(node, options.metrics, cleanup, lambda: _reload_secrets(node, authenticator, certificate))
             context = _create_api_context(node, authenticator, options.config, options.data_dir)
-            port = await cleanup.enter_async_context(serve_api(context, options.http, certificate=certificate))
+            listener = await cleanup.enter_async_context(serve_api(context, options.http, certificate=certificate))
+            node.entry_drain.count_unsent_responses = listener.count_unsent_responses
             host = parse_address(node.membership.local_record.address if http_ip.is_unspecified else options.http)[0]
-            url = f"{'https' if certificate else 'http'}://{format_address(host, port)}"
+            url = f"{'https' if certificate else 'http'}://{format_address(host, listener.port)}"
             if _may_have_ip_version(host, http_ip.version):  # A wildcard serves only its own address family.
                 publish_tag(node.membership, URL_TAG, url)
             if certificate is not None:

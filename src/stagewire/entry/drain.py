@@ -17,6 +17,7 @@ REPORT_INTERVAL_S = 1.0
 
 class EntryDrain:
     def __init__(self, actor: RequestActor) -> None:
+        self.count_unsent_responses: Callable[[], int] = lambda: 0  # The HTTP server sets it.
         self._actor = actor
         self._log, self._clock = actor.log, actor.context.clock
         self._stream_deadline = math.inf
@@ -76,12 +77,14 @@ class EntryDrain:
 
     def _describe_pending_work(self) -> str | None:
         table, follower_table = self._actor.driver_table, self._actor.follower_table
+        remedy = "wait, or run `stagewire drain --timeout SECONDS` to reset them"
         if table.drivers or table.finish_reporter.has_recent_claims:
-            remedy = "wait, or run `stagewire drain --timeout SECONDS` to reset them"
             return f"its streams have not ended yet ({len(table.drivers)} left); {remedy}"
         request_ids = filter(self._log.is_needed_by_request, self._log.unfinished_ids)
         followers = filter(None, map(follower_table.followers.get, request_ids))
         reports = (report for follower in followers for report in follower_table.list_reports(follower))
         if self._may_streams_continue() and any(is_advancing(each) and each.driver.has_client for each in reports):
             return "another entry node needs it to record the outcome of a stream"
+        if self._may_streams_continue() and (response_count := self.count_unsent_responses()):
+            return f"clients have not received their whole answers yet ({response_count} left); {remedy}"
         return None

@@ -48,8 +48,9 @@ class EntryNode(Node):
             self.service.actor.follower_table.count_undriven_requests,
             self.service.list_silent_holder_addresses,
         )
-        self._drain = EntryDrain(self.service.actor)
-        self.control.forget_stores, self.control.limit_stream_wait = self.forget_stores, self._drain.limit_stream_wait
+        self.entry_drain = EntryDrain(self.service.actor)
+        self.control.forget_stores = self.forget_stores
+        self.control.limit_stream_wait = self.entry_drain.limit_stream_wait
         self.size_setting = self.control.size_setting = SizeSetting()
         self.exchange = PeerExchange(self.system)
         self.segment_store = SegmentStore(self.system)
@@ -75,7 +76,7 @@ class EntryNode(Node):
             report_delay(reason)
 
         try:
-            await self._drain.wait_until_dispensable(record_delay)
+            await self.entry_drain.wait_until_dispensable(record_delay)
         finally:
             self.service.drain_delay_reason = None
 
@@ -108,4 +109,4 @@ class EntryNode(Node):
         )
 
     async def _hand_over_work(self) -> None:
-        self.incomplete_drain_reason = await self._drain.hand_over_requests()
+        self.incomplete_drain_reason = await self.entry_drain.hand_over_requests()
