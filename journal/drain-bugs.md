@@ -469,3 +469,13 @@ nodes. It publishes its own only after that. At first it counted itself, and won
 - **Test:** `test_unreadable_store_drains_beside_a_store_that_was_lost_earlier`,
   `test_unreadable_store_does_not_drain_with_the_last_copy_of_a_dead_store`
 - **Cost:** None.
+
+## A drain truncated a finished answer that its client had not read
+
+- **Symptom:** `stagewire drain` and SIGTERM ended the process while a slow client was megabytes behind.
+- **Cause:** The drain waited for requests to finish, and not for their responses to be sent.
+- **Fix:** It also waits, within the streams' timeout, for each connection with a begun response, buffered bytes or a full
+  socket. A TLS transport does not report its encrypted bytes, so only the full socket shows those.
+- **Test:** `test_drain_waits_for_a_client_that_is_megabytes_behind_a_finished_answer`
+- **Cost:** A client that never reads delays SIGTERM by 18 s, and the command by 300 s.
+- **Rejected:** Waiting for the connections to close: a pooled HTTPS client that is idle does not answer the TLS shutdown.

@@ -42,6 +42,12 @@ With one core for each stage, one run on a noisy host gave 19% for 25%, and 75% 
   now averaged over the same window.
 - The slowdown read 3.2 for a measured 6.2, because the idle time included the heartbeats' waits at busy stages.
 
+## A lost entry node
+
+Its report expired after 3 s, and with it 30 s of its demand: a simulated load of 50% read 32% after the loss of one of
+three nodes, which an autoscaler could act on. Each node now keeps the last report, and scales it by the part of the
+window that precedes it. The same run reads 51 to 56%: the report counts in full until it expires.
+
 ## The expected size
 
 A setting in the configuration would need a restart of every entry node for each step of an autoscaler, and an HTTP route

@@ -1,18 +1,21 @@
 """The utilization figure and slow nodes, on a simulated cluster."""
 
 import itertools
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, StageConfig
 from stagewire.entry.demand import WINDOW_S, DemandMeter, estimate_refused_rate
+from stagewire.pipeline.execution.device import InlineDevice
 from stagewire.pipeline.priority import Priority
 from stagewire.testing.simulation.cluster import SMALL_CONFIG
 from stagewire.testing.simulation.links import LinkConditions
 from stagewire.transport.clock import SystemClock
 from tests.api.test_cluster_view import ObservedCluster, start_cluster
 from tests.support.entry import create_record
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.simulated_load import create_cluster, submit_prompt
 
 SLOW = pytest.mark.extended, pytest.mark.simulations
@@ -45,6 +48,41 @@ def test_utilization_is_the_offered_share_of_the_throughput(share, prompt_count,
         cluster.world.run_for(2)
         load = cluster.get_view().load
         assert load.utilization is None and load.pipelines_needed >= view.load.pipelines_needed - 1
+
+
+@pytest.mark.extended
+@pytest.mark.simulations
+def test_utilization_keeps_the_share_of_a_lost_entry_node():
+    with create_cluster(config=SLOW_CONFIG, cluster_type=ObservedCluster).start(entry_count=3) as cluster:
+        offer_load(cluster, 0.5, 10, 12, WINDOW_S + 10)
+        client_counts = Counter(client.entry for client in cluster.clients)
+        max(cluster.entries[1:], key=client_counts.get).process.kill()
+        for _ in range(8):
+            offer_load(cluster, 0.5, 10, 12, 5)
+            assert cluster.get_view().load.utilization == pytest.approx(0.5, rel=0.15)
+
+
+@pytest.mark.extended
+@pytest.mark.simulations
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the costs assume that each stage has its own cores")
+def test_utilization_of_stages_that_share_their_cores(monkeypatch):
+    def get_available_time(device):
+        return available_times[-1] + device._clock.now() - cluster.world.now
+
+    def set_available_time(device, time):
+        if time:  # The constructor sets 0.
+            available_times.append(time - device._clock.now() + cluster.world.now)
+
+    available_times = [0.0]  # Values of `World.now`. All devices share them, so only one pass runs at a time.
+    monkeypatch.setattr(InlineDevice, "_available_at", property(get_available_time, set_available_time), raising=False)
+    config = replace(SLOW_CONFIG, model=replace(SLOW_CONFIG.model, stage_count=2))
+    cluster = create_cluster(config=config, cluster_type=ObservedCluster)
+    with cluster.start(entry_count=2):
+        offer_load(cluster, 0.5 / 2, 10, 12, WINDOW_S + 10)
+        utilization = cluster.get_view().load.utilization
+        assert 0.2 < utilization < 0.575
+        with expect_symptom():
+            assert utilization > 0.425
 
 
 def test_streams_that_slow_each_other_degrade_the_cluster_before_any_refusal():

@@ -6,7 +6,7 @@ devices would be no measure, because small micro-batches and drafts fill them at
 
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from statistics import fmean
 from typing import Literal, NamedTuple
 
@@ -18,6 +18,7 @@ from stagewire.entry.demand import WINDOW_S, DemandMeter, RefusalSample, Work, e
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.pipeline.cost import remove_queueing
 from stagewire.pipeline.messages import count_admissible_blocks
+from stagewire.transport.interface import NodeId
 
 TARGET_UTILIZATION = 0.8  # Above it, random arrivals queue, and a lost pipeline leaves too little.
 MAX_PLANNED_SLOWDOWN = 2.0  # `pipelines_needed` keeps the token time within this multiple of an idle pipeline's.
@@ -28,6 +29,10 @@ Bottleneck = Literal["tokens", "prompts", "kv_memory"]
 class Demand(msgspec.Struct, array_like=True):
     served: Work = msgspec.field(default_factory=Work)  # For each second.
     refusals: RefusalSample = {}
+
+    def scale_work(self, factor: float) -> "Demand":
+        refusals = {key: work and sum_work([work], factor) for key, work in self.refusals.items()}
+        return Demand(sum_work([self.served], factor), refusals)
 
 
 class LoadView(msgspec.Struct):
@@ -71,9 +76,11 @@ class LoadEstimator:
         self.view = LoadView()
         self._config = config
         self._samples: deque[_Sample] = deque()
+        self._latest_demands: dict[NodeId, tuple[float, Demand]] = {}  # With the last time that each was current.
 
-    def update_view(self, demands: Sequence[Demand], views: Sequence[PipelineView], now: float) -> None:
-        """`demands` has one element for each entry node, and `views` one for each ready pipeline."""
+    def update_view(self, reports: Mapping[NodeId, Demand], views: Sequence[PipelineView], now: float) -> None:
+        """`reports` has one element for each entry node that answers, and `views` one for each ready pipeline."""
+        demands = self._collect_demands(reports, now)
         served = sum_work(item.served for item in demands)
         refused = estimate_refused_rate([item.refusals for item in demands])
         if not views:  # An autoscaler must not scale in during an outage.
@@ -94,6 +101,13 @@ class LoadEstimator:
             is_memory_bound = mean.memory_count == used_count
             load.bottleneck = "kv_memory" if is_memory_bound else "prompts" if prompt_count > token_count else "tokens"
         _add_delays(load, views)
+
+    def _collect_demands(self, reports: Mapping[NodeId, Demand], now: float) -> list[Demand]:
+        """A lost entry node's demand counts for the part of the window that precedes its last report."""
+        latest = self._latest_demands | {node_id: (now, demand) for node_id, demand in reports.items()}
+        self._latest_demands = {node_id: item for node_id, item in latest.items() if now - item[0] < WINDOW_S}
+        lost = (item for node_id, item in self._latest_demands.items() if node_id not in reports)
+        return [*(demand.scale_work(1 - (now - time) / WINDOW_S) for time, demand in lost), *reports.values()]
 
     def _record_sample(self, views: Sequence[PipelineView], offered: Work, now: float) -> None:
         context_count = offered.context_count / (offered.position_count or 1)

@@ -117,7 +117,7 @@ class ClusterReporter(Collector):
         for member in members:
             member.slowness = self._slow_nodes.reasons.get(member.node_id) if member.is_live else None
         models = [describe_model(model.backend, members, pipelines) for model in context.models]
-        activities = self._collect_activities()
+        activities = list(self._collect_activities().values())
         activity, load = self._sum_activities(activities), self._load_estimator.view
         ready_count, declared = sum(pipeline.ready for pipeline in pipelines), context.size_setting.size
         expected_pipeline_count = max(self._expected_counts[STAGE_ROLE].count, len(pipelines))
@@ -200,11 +200,10 @@ class ClusterReporter(Collector):
         self._count_entry_nodes()
         self.sampler.update_activity()
         activities, views = self._collect_activities(), self._list_ready_views()
-        self._load_estimator.update_view([item.demand for item in activities], views, clock.now())
-        self.history.append(self._sum_activities(activities))
-        stall_shares = {node_id: report.activity.stall_share for node_id, report in reports.items()}
-        stall_shares[self._environment.node_id] = self.sampler.activity.stall_share
-        self._slow_nodes.review_nodes(views, stall_shares)
+        demands = {node_id: activity.demand for node_id, activity in activities.items()}
+        self._load_estimator.update_view(demands, views, clock.now())
+        self.history.append(self._sum_activities(list(activities.values())))
+        self._slow_nodes.review_nodes(views, {node_id: item.stall_share for node_id, item in activities.items()})
         self._draft_sampler.record_views(views, clock.now())
         health_reason = self._context.check_health()
         peaks = {role: expected.get_peak(clock.now()) for role, expected in self._expected_counts.items()}
@@ -288,12 +287,12 @@ class ClusterReporter(Collector):
             if (advertisement := parse_advertisement(record.tags))
         ]
 
-    def _collect_activities(self) -> list[NodeActivity]:
+    def _collect_activities(self) -> dict[NodeId, NodeActivity]:
         """Return the current activity of each entry node, and add it to the request history."""
         activities = {node_id: report.activity for node_id, report in self._topic.get_peer_reports().items()}
         activities[self._environment.node_id] = self.sampler.activity
         self._request_history.record_activities(activities)
-        return list(activities.values())
+        return activities
 
     def _sum_activities(self, activities: Sequence[NodeActivity]) -> ClusterActivity:
         total = sum_activities(
