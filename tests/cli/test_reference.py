@@ -25,6 +25,18 @@ def test_file_saved_on_windows_is_read(tmp_path):
     assert list(map(json.loads, result.stdout.splitlines())) == [EXPECTED_RESULT] * 2
 
 
+def test_body_of_the_messages_api_is_answered_like_its_chat():
+    user_message = {"role": "user", "content": "Hello"}
+    bodies = [
+        {"messages": [{"role": "system", "content": "Be brief"}, user_message], "max_tokens": 3},
+        {"system": "Be brief", "messages": [user_message], "max_tokens": 3, "stop_sequences": ["?"]},
+        {"system": "Be brief", "messages": [user_message], "max_tokens": -1},
+    ]
+    result = run_command("reference", "--requests", "-", input_text="\n".join(map(json.dumps, bodies)))
+    chat_answer, answer, failure = map(json.loads, result.stdout.splitlines())
+    assert answer == chat_answer and "`max_tokens`" in failure["error"]
+
+
 def test_invalid_line_is_named_and_the_rest_is_answered():
     result = run_command("reference", "--requests", "-", input_text=f"\n{{\n{BODY}\n")
     assert_error_line(result, "line 2")

@@ -13,6 +13,7 @@ import msgspec
 import typer
 
 from stagewire.api.errors import ApiError
+from stagewire.api.fields import Endpoint, RequestFields
 from stagewire.api.parsing import ParsedRequest, parse_generation_request
 from stagewire.cli.options import ConfigOption
 from stagewire.config import Config, ModelConfig, load_config
@@ -122,17 +123,21 @@ def _read_bodies(path: Path) -> Iterator[tuple[int, bytes]]:
 def _parse_body(
     load_model: _ModelLoader, config: Config, created_at: float | None, body: bytes
 ) -> tuple[ReferenceModel, ParsedRequest]:
-    """As in a cluster, `[previous_model]` gets a body that `[model]` refuses."""
+    """As in a cluster, `[previous_model]` gets a body that `[model]` refuses.
+
+    A line names no route, so the Messages API gets a body that OpenAI's routes refuse.
+    """
     errors = []
-    for model_config in filter(None, (config.model, config.previous_model)):
+    endpoints: list[Endpoint | None] = [None, "messages"] if "messages" in RequestFields(body) else [None]
+    for endpoint, model_config in itertools.product(endpoints, filter(None, (config.model, config.previous_model))):
         model, own_config = load_model(model_config), msgspec.structs.replace(config, model=model_config)
         try:
             return model, parse_generation_request(
-                body, None, model.backend, model.tokenizer, own_config, created_at=created_at
+                body, endpoint, model.backend, model.tokenizer, own_config, created_at=created_at
             )
         except ApiError as error:
             errors.append(error)
-    raise min(errors, key=lambda error: error.code == "model_not_found")
+    raise min(errors, key=lambda error: (error.code == "model_not_found", error.code == "unknown_parameter"))
 
 
 def _generate_result(
