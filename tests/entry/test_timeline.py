@@ -9,9 +9,11 @@ from stagewire.config import ComputeConfig
 from stagewire.entry import timeline as timeline_module
 from stagewire.entry.errors import RequestNotFoundError
 from stagewire.entry.records import Outcome
+from stagewire.entry.requests import driver_table
 from stagewire.entry.requests.timeline_recorder import TimelineRecorder
-from stagewire.entry.timeline import Gap, TimedAttempt, Timeline, encode_timeline
+from stagewire.entry.timeline import Gap, TimedAttempt, Timeline, decode_timeline, encode_timeline
 from stagewire.entry.timeline_report import build_report
+from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG
 from tests.support.entry import EntryCluster, create_record
 
@@ -104,6 +106,54 @@ def test_a_takeover_continues_the_timeline():
         [failover], [gap] = list_spans(report, "failover"), list_spans(report, "gap")
         assert failover.node_id == gap.node_id == lost_entry.node_id
         assert gap.duration_s == pytest.approx(0.7, abs=0.1)
+
+
+def assert_gap_matches_client(cluster, client):
+    cluster.verify_completion()
+    state = cluster.find_request(cluster.entries[-1], client.request_id, client.record.principal)
+    client_gap_s = max(later - earlier for earlier, later in itertools.pairwise(client.stream.token_times))
+    assert decode_timeline(state.timeline).longest_gap_s == pytest.approx(client_gap_s, abs=0.1)
+
+
+def test_a_gap_survives_a_takeover_just_after_it():
+    with EntryCluster().start() as cluster:
+        client = cluster.submit_request()
+        cluster.wait_until(lambda: len(client.stream.texts) > 10)
+        stage = cluster.find_holder(0, 1)
+        stage.process.pause()
+        cluster.world.run_for(0.4)
+        stage.process.resume()
+        token_count = len(client.stream.texts)
+        cluster.world.run_until(lambda: len(client.stream.texts) > token_count + 2, 10, interval_s=0)
+        client.entry.process.kill(silent=True)
+        client.connect()
+        assert_gap_matches_client(cluster, client)
+
+
+def test_the_wait_for_the_outcome_is_no_gap():
+    with EntryCluster().start() as cluster:
+        client = cluster.submit_request(sampling=SamplingParams(max_tokens=20, ignore_eos=True))
+        client.has_resume_state = True
+        client.handle_tokens = lambda client: len(client.stream.texts) < 20 or cluster.isolate_machines(client.entry)
+        cluster.wait_until(lambda: len(client.stream.texts) == 20)
+        client.handle_tokens = lambda client: None
+        client.entry.process.kill(silent=True)
+        cluster.world.run_for(1)
+        client.connect()
+        assert_gap_matches_client(cluster, client)
+
+
+def test_tokens_that_a_busy_driver_had_not_reported_are_no_gap(monkeypatch):
+    monkeypatch.setattr(driver_table, "MAX_PROGRESS_INTERVAL_S", 0.0)  # As with 50 streams.
+    with EntryCluster().start() as cluster:
+        client = cluster.submit_request()
+        client.has_resume_state = True
+        cluster.wait_until(lambda: len(client.stream.texts) > 10)
+        follower = client.entry.node.service.actor.follower_table.followers[client.request_id]
+        cluster.world.run_until(lambda: len(client.stream.texts) > follower.tokens.end_index + 15, 10, interval_s=0)
+        client.entry.process.kill(silent=True)
+        client.connect()
+        assert_gap_matches_client(cluster, client)
 
 
 def test_an_open_gap_shows_before_and_after_a_cancel_and_not_after_a_delete():

@@ -126,8 +126,8 @@ class Driver:
     def handle_token(self, token_id: int, logprobs: bytes) -> None:
         state, timeline = self.state, self.timeline
         now = self._table.token_times[state.record.fingerprint] = self._context.clock.now()
-        if now - timeline.token_at > timeline.max_wait_s:
-            timeline.record_token(len(state.token_ids), now)
+        if now - timeline.token_at > timeline.max_wait_s and timeline.record_token(len(state.token_ids), now):
+            self._table.announce_driver(self)  # The next driver would otherwise inherit this token without its gap.
         timeline.token_at = now
         if state.pipeline != self._stream.pipeline:  # The next driver must know where to attach.
             self._table.announce_driver(self)
@@ -164,7 +164,7 @@ class Driver:
             cached_count = self.state.cached_token_count
             self.proposal = replace(outcome, cached_token_count=cached_count, first_token_at=self._first_token_at)
             self._tokens.finish_reason = outcome.finish_reason
-            self.timeline.finish_timeline(len(self.state.token_ids))
+            self.timeline.finish_timeline(len(self.state.token_ids), is_completed=outcome.status == "completed")
             self._stream.stop()
             if outcome.status == "cancelled":  # Whoever completes the cancel then has every delivered token.
                 self._table.announce_driver(self)

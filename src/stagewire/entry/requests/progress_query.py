@@ -31,6 +31,7 @@ class KnownProgress:
     has_majority: bool
     timeline: bytes  # That of the most advanced driver.
     silence_s: float  # Since that driver's last reported token.
+    unreported_count: int  # Of the later tokens in `tokens`.
 
 
 class ProgressQuery:
@@ -93,6 +94,7 @@ class ProgressQuery:
             self.has_majority,
             leader.driver.timeline if leader else b"",
             leader.age_s + leader.checkpoint.waited_s if leader else 0.0,
+            max(0, tokens.end_index - leader.token_count) if leader else 0,
         )
 
 

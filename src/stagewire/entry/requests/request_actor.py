@@ -139,7 +139,7 @@ class RequestActor(Actor):
             state.append_tokens(known.tokens.token_ids, known.tokens.logprobs)
         state.timeline = known.timeline
         driver = self.driver_table.start_driver(record, state, known.checkpoint, Phase.UNCONFIRMED)
-        driver.timeline.record_takeover(known.silence_s)
+        driver.timeline.record_takeover(known.silence_s, known.unreported_count)
         if stored is None:
             self.driver_table.announce_driver(driver)
             self.spawn_task(driver.poll_log())

@@ -39,9 +39,10 @@ class TimelineRecorder:
     def record_acceptance(self) -> None:
         self._timeline.recorded_s, self._encoded = self._get_offset_s(self._clock.now()), b""
 
-    def record_takeover(self, silence_s: float) -> None:
-        """`silence_s` is the time since the last token that the previous driver reported."""
-        self.token_at -= silence_s
+    def record_takeover(self, silence_s: float, later_count: int) -> None:
+        """`silence_s` is the time since the previous driver's last reported token. It had `later_count` more."""
+        attempts = self._timeline.attempts
+        self.token_at -= max(0.0, silence_s - (later_count * attempts[-1].idle_token_s if attempts else 0.0))
 
     def record_attempt(self, attempt: Attempt) -> None:
         if attempt is self._attempt:
@@ -77,8 +78,9 @@ class TimelineRecorder:
         self._timeline.add_attempt(timed)
         self.max_wait_s, self._encoded = -1.0, b""
 
-    def record_token(self, index: int, now: float) -> None:
-        timeline = self._timeline
+    def record_token(self, index: int, now: float) -> bool:
+        """Return whether the token ends the longest gap so far."""
+        timeline, longest_gap_s = self._timeline, self._timeline.longest_gap_s
         if index:
             self._record_wait(index, now)
         else:
@@ -88,6 +90,7 @@ class TimelineRecorder:
             timeline.attempts[-1].first_token_s = self._get_offset_s(now)
             self._continue_searches(now)
         self.max_wait_s, self._encoded = min(timeline.longest_gap_s, self._get_min_gap_s()), b""
+        return timeline.longest_gap_s > max(longest_gap_s, self._get_min_gap_s())
 
     def record_adoption(self, index: int) -> None:
         """The tokens from `index` on have come from another driver or from the client."""
@@ -106,7 +109,9 @@ class TimelineRecorder:
         if self._ring is not None:
             self._late_s = self._ring.view.index.late_s
 
-    def finish_timeline(self, token_count: int) -> None:
+    def finish_timeline(self, token_count: int, *, is_completed: bool) -> None:
+        if is_completed:  # No token was awaited, although a takeover may follow the last one by seconds.
+            self.token_at = self._clock.now()
         self.update_timeline(token_count)
         if self._ring is not None:
             self._timeline.slow_stage, self._encoded = find_slow_stage(self._membership, self._ring), b""
