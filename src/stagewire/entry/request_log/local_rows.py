@@ -14,7 +14,7 @@ from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.interface import RowChange
 from stagewire.entry.request_log.log_messages import AnyOperation, AnyReply, Publish, RegisterReply
-from stagewire.entry.request_log.registers import Register
+from stagewire.entry.request_log.registers import Register, RowState
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.tables import GroupState
 from stagewire.entry.request_log.view_table import ViewTable
@@ -34,6 +34,7 @@ class LocalRows:
         self.publications: list[Publish] = []
         self.publication_added = asyncio.Event()
         self._unwritten_tombstones: deque[Publish] = deque(maxlen=MAX_UNWRITTEN_TOMBSTONE_COUNT)
+        self._running_ids: set[str] = set()  # Those of `unfinished_groups` whose row has no proposed outcome.
         self._store = store
         self._views = views
         views.subscribers.append(self._handle_view)
@@ -125,6 +126,20 @@ class LocalRows:
             await asyncio.gather(*(run_part(*item) for item in index_lists.items()))
         return replies
 
+    def find_running_view(self, request_id: str) -> View | None:
+        """Return this member's view, if its row has no outcome and it has accepted no successor of that view.
+
+        Once a majority of one view has returned it, no outcome had been chosen: that or a successor needs one of them.
+        It reads only memory, which every transaction updates before its replies, so a sealed view delays nothing.
+        """
+        if request_id not in self._running_ids or (group_id := self.unfinished_groups.get(request_id)) is None:
+            return None
+        store, state, view = self._store, self.groups[group_id], self._views.views[group_id]
+        member = view.get_member(store.store_id)
+        is_proven = member is not None and member.incarnation == store.incarnation and store.is_writable
+        is_current = state.installed_id == view.view_id and state.successor is None
+        return view if is_proven and is_current and not self._views.list_rival_views(group_id) else None
+
     def _learn_views(self, states: Collection[GroupState]) -> None:
         store_time_s = self._store.get_time_s()
         self._views.learn_views(
@@ -137,6 +152,7 @@ class LocalRows:
                 self._remove_unfinished(request_id)
 
     def _remove_unfinished(self, request_id: str) -> None:
+        self._running_ids.discard(request_id)
         if self.unfinished_groups.pop(request_id, None):
             self._notify_subscribers(RowChange(request_id, None))
 
@@ -145,6 +161,9 @@ class LocalRows:
         if (value := new.value or old.value) is None:
             return
         request_id = value.format_request_id(new.key, group_id)
+        self._running_ids.discard(request_id)
+        if new.state == RowState.RUNNING and self._views.views[group_id].get_member(self._store.store_id):
+            self._running_ids.add(request_id)
         if new.value is None:
             self._remove_unfinished(request_id)
         elif new.is_decided:

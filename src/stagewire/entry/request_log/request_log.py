@@ -159,6 +159,10 @@ class RequestLog:
             raise create_unavailable_error(lookup.error_message)
         return next(iter(lookup.requests), None)
 
+    def find_running_view(self, request_id: str) -> View | None:
+        """As `LocalRows.find_running_view`."""
+        return self.context.rows.find_running_view(request_id)
+
     async def read_local_request(self, request_id: str) -> StoredRequest | None:
         """Return this store's row of one of `unfinished_ids`, as a `RowChange` would, or None if it cannot."""
         if (group_id := self.context.rows.unfinished_groups.get(request_id)) is None:

@@ -5,7 +5,7 @@ import enum
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from typing import Protocol
+from typing import Any, Protocol
 
 from msgspec.structs import replace
 
@@ -76,6 +76,7 @@ class Driver:
         self._context = table.context
         self.record = record  # `state.record` has no fingerprint if this node lacks the model.
         self._stored: StoredRequest | None = None
+        self._is_awaiting_read = False  # A majority answers, so no proposal ends provisionally yet.
         self._tokens = TokenRange(state.digest, 0, state.token_ids, state.logprobs)  # Shares the lists.
         self._sent_token_count = len(state.token_ids)
         self._stall_timer = StallTimer(table.context.clock, table.dispatcher.stall_timeout_s, checkpoint)
@@ -262,6 +263,19 @@ class Driver:
             tokens = self._tokens.copy_range(start_index, self._sent_token_count)
         return Progress(self.request_id, tokens, self.update_state(), self.get_status() if is_heartbeat else None)
 
+    def await_read(self, read: asyncio.Future[Any]) -> None:
+        """Keep a proposal waiting while `read` may still confirm the request, and then poll the log if it has not."""
+
+        async def poll_after_read() -> None:
+            await asyncio.wait([read])
+            self._is_awaiting_read = False
+            if self.phase is Phase.UNCONFIRMED:
+                self._advance_proposal()
+                await self.poll_log()
+
+        self._is_awaiting_read = True
+        self._context.actor.spawn_task(poll_after_read())
+
     async def poll_log(self) -> None:
         """Read the request until its group answers, or until no client and no proposal needs this driver."""
         while self.phase is Phase.UNCONFIRMED:
@@ -372,7 +386,7 @@ class Driver:
             self._stall_timer.reset()
 
     def _advance_proposal(self, delay_s: float = 0.0) -> None:
-        if self.proposal is not None and self.phase is Phase.UNCONFIRMED:
+        if self.proposal is not None and self.phase is Phase.UNCONFIRMED and not self._is_awaiting_read:
             self._end_provisionally(self.proposal)
         elif self.proposal is not None and self.phase is Phase.RECORDED:
             self._context.actor.spawn_task(self._decide_proposal(self.proposal, delay_s))

@@ -108,9 +108,11 @@ class FollowerTable:
         follower.cancelled_at = now if query.is_cancel else follower.cancelled_at
         *parts, last_part = follower.tokens.split_range()
         reports, clients = self.list_reports(follower), list(follower.client_times)
+        view = self._context.log.find_running_view(query.request_id)
+        running_view = (view.view_id, view.majority) if view else None
         return [
             *(QueryReply(query.query_id, part) for part in parts),
-            QueryReply(query.query_id, last_part, reports, clients, is_cancelling),
+            QueryReply(query.query_id, last_part, reports, clients, is_cancelling, running_view),
         ]
 
     def handle_batch(self, node_id: NodeId, batch: ProgressBatch) -> None:

@@ -88,6 +88,7 @@ class QueryReply(msgspec.Struct, array_like=True, gc=False):
     # From the recent queries. Majorities intersect, so of a concurrent resume and cancel, one sees the other.
     clients: list[tuple[NodeId, str]] = []  # With the owner.
     is_cancelling: bool = False
+    running_view: tuple[int, int] | None = None  # The id and majority of `RequestLog.find_running_view`.
 
 
 class QueryReplyBatch(Message, tag="query_reply_batch"):

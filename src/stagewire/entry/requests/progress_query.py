@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -36,6 +36,10 @@ class KnownProgress:
 
 class ProgressQuery:
     def __init__(self, context: RequestContext, request_id: str, node_ids: list[NodeId]) -> None:
+        self.started_at = context.clock.now()
+        # Done once a majority has shown that no outcome had been chosen at `started_at`.
+        self.running_majority: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._running_counts: Counter[int] = Counter()  # By view id.
         self._context = context
         self._required_count = context.get_majority_size(request_id)
         self._deadline = context.clock.now() + QUERY_TIMEOUT_S + context.estimate_delay_s(node_ids)
@@ -57,6 +61,11 @@ class ProgressQuery:
             self._replies.append((self._context.clock.now() - self._context.get_round_trip_s(node_id) / 2, reply))
             self._answered_ids.add(node_id)
             self.stop_waiting(node_id)
+        if reply.running_view is not None:
+            view_id, majority = reply.running_view
+            self._running_counts[view_id] += 1
+            if self._running_counts[view_id] >= majority and not self.running_majority.done():
+                self.running_majority.set_result(None)
 
     def stop_waiting(self, node_id: NodeId) -> None:
         self._pending_ids.discard(node_id)

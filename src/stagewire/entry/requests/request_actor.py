@@ -129,9 +129,14 @@ class RequestActor(Actor):
             raise UnavailableError("draining", "this entry node is shutting down; use another entry node")
 
     def take_over_request(
-        self, record: RequestRecord, stored: StoredRequest | None, known: KnownProgress, reason: str
+        self,
+        record: RequestRecord,
+        stored: StoredRequest | None,
+        known: KnownProgress,
+        reason: str,
+        read: asyncio.Future[Any] | None = None,
     ) -> Driver:
-        """Without `stored`, the driver runs for its client until the group answers."""
+        """Without `stored`, the driver runs for its client until the group answers, which `read` is about to show."""
         state = self._state_factory.create_state(record)
         if stored and stored.status == "running" and len(stored.content.token_ids) > len(known.tokens.token_ids):
             state.append_tokens(stored.content.token_ids, stored.content.logprobs)  # From before an upgrade.
@@ -142,7 +147,10 @@ class RequestActor(Actor):
         driver.timeline.record_takeover(known.silence_s, known.unreported_count)
         if stored is None:
             self.driver_table.announce_driver(driver)
-            self.spawn_task(driver.poll_log())
+            if read is None:
+                self.spawn_task(driver.poll_log())
+            else:
+                driver.await_read(read)
         else:
             driver.confirm_request(stored)
         if not driver.finish_if_complete(known.tokens) and not known.has_majority:

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoredRequest
 from stagewire.entry.requests.access import check_record, check_stored, create_not_found_error, open_request
 from stagewire.entry.requests.driver import Driver, Phase
+from stagewire.entry.requests.follower_table import ANNOUNCEMENT_LIFETIME_S
 from stagewire.entry.requests.progress_query import ProgressQuery
 from stagewire.entry.requests.request_actor import RequestActor
 from stagewire.entry.requests.request_state import RequestState
@@ -31,6 +33,8 @@ from stagewire.pipeline.names import ENTRY_ROLE
 # A client that has its prompt waits this long for a sign of a majority, plus `RequestContext.estimate_delay_s`.
 MAJORITY_TIMEOUT_S = 0.15
 MAJORITY_POLL_COUNT = 8  # A busy event loop reads its sockets at least this often before the timeout.
+# Once a majority has shown that a request runs, its read has this long to save the work of rebuilding its record.
+READ_TIMEOUT_S = 0.04
 
 
 @dataclass(frozen=True, slots=True)
@@ -139,7 +143,7 @@ class Resumer:
     async def _resume_with_prompt(
         self, request_id: str, query: ProgressQuery, resume: Resume, rebuild_record: RecordBuilder
     ) -> RequestState:
-        """Use a majority read, unless the group shows no majority in time."""
+        """Use a majority read, unless it is slow and the request runs, or the group shows no majority in time."""
 
         async def read_request() -> StoredRequest | UnavailableError | None:
             try:
@@ -151,11 +155,22 @@ class Resumer:
             return read.done() and not isinstance(read.result(), UnavailableError)
 
         read, context = self._actor.spawn_task(read_request()), self._actor.context
+        results: list[asyncio.Future[Any]] = [read, query.running_majority]
         timeout_s = MAJORITY_TIMEOUT_S + context.estimate_delay_s(context.list_followers(request_id))
         deadline = context.clock.now() + timeout_s
         for _ in range(MAJORITY_POLL_COUNT):
-            if not read.done() and not self._lacks_majority(request_id):
-                await asyncio.wait([read], timeout=None if query.has_majority else timeout_s / MAJORITY_POLL_COUNT)
+            if read.done():
+                break
+            if query.running_majority.done():
+                if state := await self._resume_before_read(request_id, read, query, resume, rebuild_record):
+                    return state
+                await asyncio.wait([read])
+            elif not self._lacks_majority(request_id):
+                await asyncio.wait(
+                    results,
+                    timeout=None if query.has_majority else timeout_s / MAJORITY_POLL_COUNT,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
         if not has_result():
             try:
                 record = await self._find_local_record(request_id) or await rebuild_record()
@@ -169,18 +184,63 @@ class Resumer:
         check_record(record, resume.owner, resume.digest)
         return await self._take_over(record, None, query, resume)
 
+    async def _resume_before_read(
+        self,
+        request_id: str,
+        read: asyncio.Future[Any],
+        query: ProgressQuery,
+        resume: Resume,
+        rebuild_record: RecordBuilder,
+    ) -> RequestState | None:
+        """Continue a request without an outcome while its `read` waits for disks or a view change.
+
+        Return None if `read` ends first, or must decide.
+        """
+        for _ in range(MAJORITY_POLL_COUNT):
+            if (await asyncio.wait([read], timeout=READ_TIMEOUT_S / MAJORITY_POLL_COUNT))[0]:
+                return None
+        if driver := self._drivers.get(request_id):
+            record = driver.record
+        else:
+            await self._takeover_slice.wait_for_turn()
+            if read.done():
+                return None
+            rebuild = asyncio.ensure_future(rebuild_record())
+            try:
+                await asyncio.wait([read, rebuild], return_when=asyncio.FIRST_COMPLETED)
+                if not rebuild.done() or rebuild.exception():
+                    return None
+                record = rebuild.result()
+            finally:
+                rebuild.cancel()
+        await self._takeover_slice.wait_for_turn()
+        actor, known = self._actor, query.merge_replies(record.compute_digest(), resume.client_tokens)
+        # A cancel that began after the query has stopped this node only for that long.
+        is_outdated = actor.context.clock.now() - query.started_at > ANNOUNCEMENT_LIFETIME_S
+        if read.done() or is_outdated or actor.canceller.is_cancelling(request_id, known):
+            return None
+        check_record(record, resume.owner, resume.digest)
+        driver = self._find_driver(record, resume) or actor.take_over_request(record, None, known, "resume", read)
+        return self.attach_client(driver, resume)
+
+    def _find_driver(self, record: RequestRecord, resume: Resume) -> Driver | None:
+        """Return None if a takeover must start one. Raise `UnavailableError` if this node may not."""
+        request_id = record.request_id
+        self._actor.check_serving()
+        self._state_factory.check_model(record)
+        if (driver := self._drivers.get(request_id)) and driver.phase is Phase.ACCEPTING:
+            driver.release_request()  # Its record may not be the one that was chosen.
+        if request_id not in self._drivers and resume.requires_client and not self._attached_clients.has_client(record):
+            # It stays an orphan (S8).
+            raise UnavailableError("client_disconnected", f"the client of request {request_id!r} has disconnected")
+        return self._drivers.get(request_id)
+
     async def _take_over(
         self, record: RequestRecord, stored: StoredRequest | None, query: ProgressQuery, resume: Resume
     ) -> RequestState:
         await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
         actor, request_id = self._actor, record.request_id
-        actor.check_serving()
-        self._state_factory.check_model(record)
-        if (driver := self._drivers.get(request_id)) and driver.phase is Phase.ACCEPTING:
-            driver.release_request()  # Its record may not be the one that was chosen.
-        if (driver := self._drivers.get(request_id)) is None:
-            if resume.requires_client and not self._attached_clients.has_client(record):  # It stays an orphan (S8).
-                raise UnavailableError("client_disconnected", f"the client of request {request_id!r} has disconnected")
+        if (driver := self._find_driver(record, resume)) is None:
             known = query.merge_replies(record.compute_digest(), resume.client_tokens)
             if stored is not None and stored.status == "running" and actor.canceller.is_cancelling(request_id, known):
                 decided = await actor.canceller.cancel_request(stored, record)
