@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.ids import get_shard
 from stagewire.entry.request_log.registers import RowState
+from stagewire.entry.request_log.views import TimedView, create_first_view
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.client import capture_response
-from tests.support.entry import MEMBER_DEATH_S, EntryCluster, list_hosts
+from tests.support.entry import MEMBER_DEATH_S, PRINCIPAL, EntryCluster, list_hosts
 
 ENTRY_COUNTS = [3, 5, pytest.param(9, marks=pytest.mark.extended)]
 
@@ -128,3 +130,35 @@ def test_retry_on_a_lone_node_is_refused_if_only_that_node_has_written_the_reque
         cluster.wait_until(call.done)
         with pytest.raises(UnavailableError):
             cluster.submit_record(entry, record)
+
+
+def test_cut_off_members_do_not_read_the_requests_that_run_on_the_other_side(monkeypatch):
+    with EntryCluster().start(entry_count=5) as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=4000)
+        cluster.isolate_machines(*cluster.entries[3:])
+        cluster.world.run_for(5)
+        request_ids = []
+
+        async def read_request(request_id):
+            request_ids.append(request_id)
+            raise UnavailableError("insufficient_entry_nodes", "the group has no majority")
+
+        for entry in cluster.entries[3:]:
+            monkeypatch.setattr(entry.node.service.log, "read_request", read_request)
+        cluster.world.run_for(5)
+        assert not request_ids
+
+
+def test_cancel_stops_its_stream_before_it_waits_for_another_group_of_the_key():
+    with EntryCluster().start(entry_count=5) as cluster:
+        entry, minority = cluster.entries[0], cluster.entries[3:]
+        state = cluster.accept_request(entry, "key", is_idempotent=True, max_tokens=4000)
+        cluster.world.run_for(1)
+        members = [each.node.service.log.stores.local_peer.create_member() for each in minority]
+        view = create_first_view(get_shard("key"), 1, tuple(members), cluster.config.entry.retention_s)
+        entry.process.run(entry.node.service.log.context.views.learn_views, [TimedView(view, 0.0)])
+        for each in minority:
+            each.process.pause()
+        entry.process.spawn(entry.node.service.cancel_request(state.record.request_id, PRINCIPAL))
+        cluster.wait_until(lambda: state.outcome, 0.5)
+        assert state.outcome.status == "cancelled"

@@ -240,10 +240,9 @@ class EntryService:
     async def cancel_request(self, request_id: str, owner: str) -> RequestState:
         """Return once the request has a decided outcome. One that has already ended keeps its outcome."""
         stored, record = open_request(request_id, await self._table.read_request(request_id), owner)
+        decided = await self._end_request(stored, record)
         await self._end_other_runs(stored, record, self._end_request)
-        return self._state_factory.create_final_state(
-            *open_request(request_id, await self._end_request(stored, record), owner)
-        )
+        return self._state_factory.create_final_state(*open_request(request_id, decided, owner))
 
     async def delete_request(
         self, request_id: str, owner: str, prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None
@@ -285,8 +284,8 @@ class EntryService:
         """Apply `end_run` to the requests with the same idempotency key in the shard's other groups that answer."""
         if record.has_random_id:
             return
-        for other in (await self._table.look_up_key(parse_request_id(stored.request_id)[0])).requests:
-            if other.request_id != stored.request_id and other.status != "erased":
+        for other in (await self._table.look_up_key(parse_request_id(stored.request_id)[0], stored.group_id)).requests:
+            if other.status != "erased":
                 with suppress(UnavailableError):
                     await end_run(other, load_record(other.content.record))
 

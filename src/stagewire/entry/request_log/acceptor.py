@@ -255,7 +255,7 @@ class Acceptor:
             state.view.epoch if state.staged_offsets else state.installed_epoch,
             state.ballot,
             state.successor,
-            bool(tables.read_digests(self.connection, state.view)),
+            tables.read_digests(self.connection, state.view),
         )
 
     def _list_undecided_registers(self, state: GroupState) -> list[Register]:
@@ -278,6 +278,10 @@ class Acceptor:
             return None
         if successor.view_id not in state.staged_offsets:
             self.write_registers()
+            if stage.required_digests and set(stage.required_digests).difference(
+                tables.read_digests(self.connection, state.view)
+            ):
+                return None
             sizes = tables.read_running_sizes(self.connection, stage.group_id) if stage.registers else {}
             others = [each for each in stage.registers if each.body_id not in sizes]
             known = self.load_registers((stage.group_id, register.key) for register in others)

@@ -185,6 +185,10 @@ class StoreDirectory:
         records = self._membership.local_record, *filter(None, map(self._membership.get_member, node_ids))
         return min(2 * max(record.stall_s for record in records), MAX_STALL_ALLOWANCE_S)
 
+    def get_distance_s(self, peer: Peer) -> float:
+        """Return the network's round trip time, which unlike `Peer.round_trip_s` does not grow with the load, or 0."""
+        return self._membership.get_round_trip_s(peer.node_id) or 0.0
+
     def get_call_timeout_s(self, peer: Peer) -> float:
         return CALL_TIMEOUT_S + 4 * peer.round_trip_s + self.get_stall_allowance_s([peer.node_id])
 
@@ -262,6 +266,7 @@ class StoreDirectory:
         """Runs until the peer is both silent and dead, so a false death interrupts nothing."""
         self._actor.monitor(peer.log_address)
         self._membership.push_local_record([peer.node_id])
+        self._membership.measure_round_trip(peer.node_id, lambda round_trip_s: None)
         self._actor.send(peer.log_address, Announcement(), lane=FETCH_LANE)  # A repair then waits for no handshake.
         try:
             while True:

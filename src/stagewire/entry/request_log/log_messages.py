@@ -92,6 +92,7 @@ class StageRows(ViewChangeOperation):
 
     successor: View
     registers: list[Register]
+    required_digests: Digests = []  # The store must also have these, and so the decided rows that they cover.
 
     @property
     def byte_count(self) -> int:
@@ -158,7 +159,7 @@ class VoteReply(RowsReply):
     installed_epoch: int
     ballot: Ballot
     successor: View | None
-    has_decided_rows: bool
+    digests: Digests
 
 
 class SummariesReply(Reply):

@@ -1,6 +1,7 @@
 """The replicated log of accepted requests, as the rest of an entry node uses it. docs/request-log.md has the rules."""
 
 import asyncio
+import math
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -37,7 +38,7 @@ from stagewire.entry.request_log.views import View
 from stagewire.errors import UsageError
 
 FORGET_TIMEOUT_S = 10.0
-JOIN_TIMEOUT_S = 10.0  # From `first_contact_at`. A node with nothing to copy is then healthy, even outside its groups.
+JOIN_TIMEOUT_S = 10.0  # If no group has added a node for this long, and it has nothing to copy, it is healthy.
 
 T = TypeVar("T")
 
@@ -97,6 +98,8 @@ class RequestLog:
         self.duplicate_finder = DuplicateFinder(context, self._locator)
         self.subscribe(self.duplicate_finder.handle_row_change)
         self._has_joined = False
+        self._added_at = -math.inf  # When this node last learned of a view that includes it.
+        self._views.subscribers.append(self._handle_view)
 
     @property
     def store_id(self) -> StoreId:
@@ -174,13 +177,13 @@ class RequestLog:
             return None
         return registers[0].decode_request(group_id)
 
-    async def look_up_key(self, key: str) -> KeyLookup:
-        """Read `key` in every group of its shard that answers. It never raises `UnavailableError`."""
+    async def look_up_key(self, key: str, excluded_group_id: str = "") -> KeyLookup:
+        """Read `key` in every other group of its shard that answers. It never raises `UnavailableError`."""
         try:
             error_message = await self._importer.import_request(key)
         except UnavailableError as error:
             return KeyLookup([], error.message)
-        lookup = await self._locator.look_up_key(key)
+        lookup = await self._locator.look_up_key(key, excluded_group_id)
         requests = sorted(lookup.requests, key=lambda request: request.request_id != key)  # An old request first.
         return KeyLookup(requests, lookup.error_message or error_message)
 
@@ -245,8 +248,8 @@ class RequestLog:
             return "insufficient_entry_nodes"
         if not self._has_joined:
             views, uptime_s = self._views.active_views.values(), self.stores.uptime_s
-            contact_s = self.context.clock.now() - self.stores.first_contact_at
-            may_join = contact_s < JOIN_TIMEOUT_S and any(map(self._may_join, views))
+            waited_s = self.context.clock.now() - max(self.stores.first_contact_at, self._added_at)
+            may_join = waited_s < JOIN_TIMEOUT_S and any(map(self._may_join, views))
             may_join |= uptime_s < GROUP_TIMEOUT_S and self.stores.is_discovering
             self._has_joined = not (may_join or self._actor.transfer.fetching_count)
         return None if self._has_joined else "entry_node_syncing"
@@ -352,6 +355,10 @@ class RequestLog:
         if group_id := group_id or self._importer.get_group_id(key):
             return self._views.views.get(group_id)
         return next(iter(self._views.list_shard_views(get_shard(key))), None)
+
+    def _handle_view(self, view: View) -> None:
+        if view.get_member(self.store_id):
+            self._added_at = self.context.clock.now()
 
     def _may_join(self, view: View) -> bool:
         member = self.stores.local_peer.create_member()

@@ -100,7 +100,7 @@ class RowTransfer:
                 is_done = (
                     (not message.must_verify or await self._verify_rows(view.group_id))
                     and await self.pull_rows(view, source, message.incarnation, message.mode)
-                    and (message.stage is None or await self._stage_rows(message.stage))
+                    and (message.stage is None or await self.stage_rows(context.stores.local_peer, message.stage))
                 )
             finally:
                 self.invitation_counts[view.group_id] -= 1
@@ -108,9 +108,9 @@ class RowTransfer:
                 self.invitation_times[view.group_id] = context.clock.now() + delay_s
         return Replies(context.views.list_corrections([message.view]), [Done() if is_done else None])
 
-    async def _stage_rows(self, stage: StageRows) -> bool:
+    async def stage_rows(self, peer: Peer, stage: StageRows) -> bool:
         with suppress(QuorumError):
-            await self._context.calls.call_store(self._context.stores.local_peer, stage, Done)
+            await self._context.calls.call_store(peer, stage, Done)
             return True
         return False
 

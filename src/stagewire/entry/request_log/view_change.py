@@ -25,6 +25,7 @@ SHRINK_DELAY_S = 60.0  # Otherwise after this long, since it likely returns, and
 RANK_DELAY_S = 1.0  # Plus the round trips of a view change, between the attempts of successive members.
 SEAL_TIMEOUT_S = 1.0  # Plus the round trips of a view change. Then another member may take it over.
 SEAL_ROUND_TRIPS = 8
+STEP_TIME_S = 0.01  # About what one step of a view change takes on a store, with its fsync.
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
 MAX_OPTIONAL_BACKOFF_S = 30.0
@@ -50,6 +51,7 @@ class ViewChanger:
         self._transfer = transfer
         self._views, self._stores, self._groups = context.views, context.stores, context.groups
         self._changes: dict[str, _Change] = {}
+        self._running_count = 0
         self._stores.subscribers.append(self._handle_store_change)
         self._views.subscribers.append(self._handle_view)
 
@@ -60,9 +62,10 @@ class ViewChanger:
             if self._stores.uptime_s < REPLACEMENT_DELAY_S and self._stores.is_discovering:
                 continue
             store_id, has_forgotten = self._context.store.store_id, bool(self._stores.forgotten_members)
-            for view in list(self._views.active_views.values()):
-                if has_forgotten or view.get_member(store_id):
-                    self._check_group(view)
+            views = [view for view in self._views.active_views.values() if has_forgotten or view.get_member(store_id)]
+            for view in sorted(filter(self._check_group, views), key=lambda each: self._changes[each.group_id].due_at):
+                if self._is_urgent(view) or self._running_count < self._get_concurrency_limit(view):
+                    self._start_change(view)
 
     def choose_successor_members(self, view: View, excluded: Collection[StoreId] = ()) -> tuple[Member, ...]:
         """A store that cannot write stays a member only if the group would otherwise have a single one."""
@@ -137,24 +140,42 @@ class ViewChanger:
                 is_due &= stores.get_failure_duration_s(member.store_id) >= delay_s
         return members if is_due and len(members) >= MIN_STORE_COUNT else ()
 
-    def _check_group(self, view: View) -> None:
+    def _check_group(self, view: View) -> bool:
+        """Return whether it is this node's turn to change `view`."""
         change, now = self._changes.get(view.group_id), self._context.clock.now()
         if change is not None and change.is_running:
-            return
+            return False
         members = self._plan_members(view)
         proposers = self._list_peers(view.members) or self._list_peers(members)
         if not members or self._stores.local_peer not in proposers or not self._groups.can_change_view(view):
             # A promise must be remembered, or each reconnection would wait for its proposer again.
             if change is not None and not change.failure_count and change.promise == NO_BALLOT:
                 del self._changes[view.group_id]
-            return
+            return False
         if change is None:
             rank = sorted(proposers, key=lambda peer: not peer.is_writable).index(self._stores.local_peer)
             delay_s = RANK_DELAY_S + SEAL_ROUND_TRIPS * max(peer.round_trip_s for peer in proposers)
             change = self._changes[view.group_id] = _Change(now + rank * delay_s)
-        if not self._defer_to_other_proposer(view, change) and now >= max(change.due_at, change.retry_at):
-            change.is_running = True
-            self._context.actor.spawn_task(self._run_change(view, change))
+        return not self._defer_to_other_proposer(view, change) and now >= max(change.due_at, change.retry_at)
+
+    def _is_urgent(self, view: View) -> bool:
+        """Return whether the group is sealed, or would lose its majority with one more member."""
+        state = self._context.rows.groups.get(view.group_id)
+        if state is not None and state.view.view_id == view.view_id and state.is_sealed:
+            return True
+        draining_count = sum(peer.is_draining for peer in self._list_peers(view.members))
+        return self._groups.count_proven_members(view, must_write=True) - draining_count <= view.majority
+
+    def _get_concurrency_limit(self, view: View) -> float:
+        """Return how many changes fill a round trip. More would share the stores, and lengthen each seal."""
+        peers = self._list_peers((*view.members, *self._stores.choose_members(view.shard)))
+        return max(1.0, max(map(self._stores.get_distance_s, peers)) / STEP_TIME_S)
+
+    def _start_change(self, view: View) -> None:
+        change = self._changes[view.group_id]
+        change.is_running = True
+        self._running_count += 1
+        self._context.actor.spawn_task(self._run_change(view, change))
 
     def _defer_to_other_proposer(self, view: View, change: _Change) -> bool:
         state = self._context.rows.groups.get(view.group_id)
@@ -180,6 +201,8 @@ class ViewChanger:
             change.ballot_counter = max(change.ballot_counter, error.ballot_counter + 1)
         finally:
             change.is_running = False
+            self._running_count -= 1
+            self.check_requested.set()
         change.failure_count += 1
         max_backoff_s = MAX_BACKOFF_S if self._is_broken(view) else MAX_OPTIONAL_BACKOFF_S
         backoff_s = min(MIN_BACKOFF_S * 2 ** min(change.failure_count, 16), max_backoff_s)
@@ -205,6 +228,7 @@ class ViewChanger:
 
     async def _change_view(self, view: View, change: _Change, members: tuple[Member, ...]) -> None:
         context = self._context
+        started_at = context.clock.now()
         ballot = change.promise = (change.ballot_counter, context.create_random_id(), 0)
         change.ballot_counter += 1
         incarnation = context.store.incarnation
@@ -219,9 +243,9 @@ class ViewChanger:
             registers = [
                 each for each in registers if each.value and not 0 < each.value.expires_at_ms < successor.horizon_ms
             ]
-            await self._stage_successor(
-                view, StageRows(view.group_id, view.view_id, successor, registers), votes, incarnation
-            )
+            stage = StageRows(view.group_id, view.view_id, successor, registers)
+            if not await self._stage_without_copy(stage, votes.values()):
+                await self._copy_and_stage(view, stage, votes, incarnation)
         await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor), members)
         timed_view = TimedView(successor, successor.floor_s)
         context.views.learn_views([timed_view])
@@ -233,6 +257,8 @@ class ViewChanger:
             epoch=successor.epoch,
             addresses=[member.address for member in successor.members],
             may_have_lost_requests=successor.doubt_until_s > view.doubt_until_s,
+            attempt=ballot[0],
+            sealed_s=round(context.clock.now() - started_at, 3),
         )
 
     async def _collect_votes(self, view: View, vote: Vote, members: tuple[Member, ...]) -> dict[StoreId, VoteReply]:
@@ -270,7 +296,7 @@ class ViewChanger:
         floor_s, retention_s = self._views.get_time_s(view.group_id), self._context.retention_s
         horizon_ms = int(1000 * (floor_s - retention_s - TOMBSTONE_MARGIN_S)) // view.bucket_ms * view.bucket_ms
         doubt_until_s = floor_s + retention_s if _has_lost_majority(view, votes) else view.doubt_until_s
-        is_empty = not has_undecided_rows and not any(vote.has_decided_rows for vote in votes.values())
+        is_empty = not has_undecided_rows and not any(vote.digests for vote in votes.values())
         is_empty &= not self._context.old_roster.pending_stores  # The group may still have to import requests.
         is_superseded = any(
             other.rank < view.rank and self._groups.can_accept_requests(other)
@@ -291,7 +317,14 @@ class ViewChanger:
             former_stores=former_stores if len(members) == 1 else (),
         )
 
-    async def _stage_successor(
+    async def _stage_without_copy(self, stage: StageRows, votes: Collection[VoteReply]) -> bool:
+        """Return whether all new members have performed `stage`, which needs the voters' rows from the advance copy."""
+        stage = replace(stage, required_digests=sorted({digest for vote in votes for digest in vote.digests}))
+        if len(peers := self._list_peers(stage.successor.members)) < len(stage.successor.members):
+            return False
+        return all(await asyncio.gather(*(self._transfer.stage_rows(peer, stage) for peer in peers)))
+
+    async def _copy_and_stage(
         self, view: View, stage: StageRows, votes: dict[StoreId, VoteReply], incarnation: int
     ) -> None:
         """All rows pass through this store, so no other two stores need to reach each other."""

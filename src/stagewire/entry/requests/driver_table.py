@@ -62,8 +62,8 @@ class DriverTable:
     async def read_request(self, request_id: str) -> StoredRequest | None:
         return self.observe_request(await self.context.log.read_request(request_id))
 
-    async def look_up_key(self, key: str) -> KeyLookup:
-        lookup = await self.context.log.look_up_key(key)
+    async def look_up_key(self, key: str, excluded_group_id: str = "") -> KeyLookup:
+        lookup = await self.context.log.look_up_key(key, excluded_group_id)
         for stored in lookup.requests:
             self.observe_request(stored)
         return lookup

@@ -216,9 +216,13 @@ class RequestActor(Actor):
         for follower in self._followers.values():
             # Without an unfinished row here, its driver has probably missed the outcome.
             lacks_row = follower.request_id not in unfinished_ids and now - follower.created_at > HEARTBEAT_INTERVAL_S
-            if now >= follower.check_at and (lacks_row or follower.has_mismatch or self._is_orphan(follower, now)):
+            if now >= follower.check_at and (lacks_row or self._can_recover(follower, now)):
                 follower.check_at = math.inf
                 self.spawn_task(self._check_follower(follower))
+
+    def _can_recover(self, follower: Follower, now: float) -> bool:
+        """On the smaller side of a partition nearly every request is an orphan, and each read of one would fail."""
+        return (follower.has_mismatch or self._is_orphan(follower, now)) and self.log.has_majority(follower.request_id)
 
     def _is_orphan(self, follower: Follower, now: float) -> bool:
         return follower.request_id not in self._drivers and self.follower_table.is_orphan(follower, now)

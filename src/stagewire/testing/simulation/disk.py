@@ -37,6 +37,7 @@ class SimulatedDisk:
         # Recovery stops at them, so no later commit is durable until that log is truncated.
         self.has_dropped_pages = False
         self.fsync_latency_s = 0.002
+        self.transaction_time_s = 0.0  # The disk thread's time for each transaction, also for one that only reads.
         self.is_hung = False  # While true, no fsync ends.
         self.is_unreadable = False  # While true, every transaction fails.
         self.marker = b""  # In the memory of the machine that has the disk, so a reboot clears it.
@@ -138,6 +139,12 @@ class _OpenDisk:
 
     def _write_group(self) -> None:
         group, self._queue = self._queue, []
+        if self._disk.transaction_time_s:
+            self._loop.call_later(len(group) * self._disk.transaction_time_s, self._commit_group, group)
+        else:
+            self._commit_group(group)
+
+    def _commit_group(self, group: list[Transaction]) -> None:
         disk, change_count = self._disk, self.connection.total_changes
         results = list(map(self._run_transaction, group))
         has_changed = self.connection.total_changes != change_count

@@ -1,0 +1,78 @@
+"""A group keeps deciding while many views change."""
+
+import pytest
+
+from stagewire.entry.request_log.ids import SHARD_COUNT
+from stagewire.testing.simulation.links import LinkConditions
+from tests.support.request_log import LogCluster, generate_keys
+
+
+def create_requests(node, prefix, shard_count=SHARD_COUNT):
+    return [node.create_request(next(generate_keys(shard, prefix))) for shard in range(shard_count)]
+
+
+def measure_longest_read_s(cluster, node, requests, interval_s):
+    """Read one of `requests` every `interval_s`, until no view needs a change."""
+
+    async def read_request(request):
+        started_at = cluster.world.now
+        await node.log.read_request(request.request_id)
+        return cluster.world.now - started_at
+
+    def start_read():
+        reads.append(node.process.spawn(read_request(requests[len(reads) % len(requests)])))
+        return cluster.is_stable()
+
+    reads = []
+    assert cluster.world.run_until(start_read, 120, interval_s)
+    cluster.wait_until(lambda: all(read.done() for read in reads))
+    return max(read.result() for read in reads)
+
+
+@pytest.mark.extended
+def test_groups_answer_while_all_views_change_after_a_partition():
+    with LogCluster().start(9) as cluster:
+        requests = create_requests(cluster.nodes[0], "before")
+        cluster.isolate_nodes(*cluster.nodes[6:])
+        cluster.world.run_for(30)
+        requests += create_requests(cluster.nodes[8], "during")
+        for node in cluster.nodes:
+            node.disk.transaction_time_s = 0.002
+        cluster.network.heal()
+        cluster.wait_until(lambda: all(len(node.log.stores.responsive_peers) == 8 for node in cluster.nodes))
+        assert measure_longest_read_s(cluster, cluster.nodes[0], requests, 0.02) < 0.5
+
+
+def test_view_is_sealed_for_three_round_trips_if_the_advance_copy_is_complete():
+    round_trip_s = 0.4
+    with LogCluster().start(4) as cluster:
+        node = cluster.nodes[0]
+        node.complete_request(next(generate_keys(0, "ended")))
+        create_requests(node, "running", 1)
+        cluster.network.add_conditions(LinkConditions(delay_s=round_trip_s / 2))
+        cluster.start_node()
+        cluster.wait_until_stable()
+        (event,) = cluster.world.get_events("request_log_view_changed")
+        assert event["sealed_s"] < 3.5 * round_trip_s
+
+
+@pytest.mark.extended
+def test_distant_stores_change_their_views_together():
+    round_trip_s = 0.4
+    with LogCluster() as cluster:
+        cluster.network.add_conditions(LinkConditions(delay_s=round_trip_s / 2))
+        create_requests(cluster.start(4).nodes[0], "key")
+        new = cluster.start_node()
+        cluster.wait_until(lambda: all(node.log.stores.get_peer(new.log.store_id) for node in cluster.nodes))
+        cluster.wait_until_stable(12 * round_trip_s)
+
+
+@pytest.mark.extended
+def test_new_store_is_unhealthy_until_the_last_group_has_added_it():
+    with LogCluster().start(4) as cluster:
+        create_requests(cluster.nodes[0], "key")
+        for node in cluster.nodes:
+            node.disk.fsync_latency_s = 0.2
+        new = cluster.start_node()
+        cluster.wait_until(lambda: new.is_started and new.log.check_health() is None, 120)
+        assert all(view.get_member(new.log.store_id) for view in new.log.context.views.active_views.values())
