@@ -53,10 +53,22 @@ Each section describes the code at the time of its fix. The [known issues](../do
 - **Test:** `tests/client/test_saturated_entries.py`
 - **Cost:** A round trip beyond 50 ms counts as a stall, so a distant client waits up to four times that excess for a
   frozen node.
-- **Open:** A node's first stall of over 0.2 s, while the others answer promptly, cannot be told from a freeze
-  (`test_first_stall_of_one_node_moves_no_stream`). Nor can a starved node's 503 from `/health` be told from a partition
-  (`test_one_unhealthy_probe_moves_no_stream`). Waiting longer in either case would delay every real failover by as much,
-  while a needless hedge costs only work.
+- **Later:** A node that has stalled can answer `/health` with 503 before it sends its waiting tokens. Its streams now move only after
+  a second such answer, one token interval later (`test_only_a_second_unhealthy_probe_moves_a_stream`). That delays the departure
+  from a cut-off node by this interval.
+- **Not a bug:** A test demanded that a node's first stall of 2.5 s move no stream while the others answer promptly. That cannot be
+  told from a freeze, so it contradicts the next section, and was replaced by its tests. A needless hedge
+  [attaches](takeover-attach.md), and computes nothing again.
+
+### Clients stayed on a frozen node for 3 s because another had stalled
+
+- **Found by:** A mass loss on real machines, 6 s after an entry node's restart.
+- **Cause:** A node with an open port got twice the longest stall of any node in the last 5 s. A second rule gave it four times the median
+  of the others' longest stalls in 30 s, which with two nodes is one stall of one node.
+- **Fix:** One rule. It waits four times the stall that most other nodes have now, or that most nodes have had recently. A stall is
+  recent for 20 times its duration, so machines that stall for 0.3 s now and then do not always wait 1.2 s.
+- **Test:** `test_frozen_node_is_left_unless_most_nodes_stall`, `test_stall_moves_no_stream_if_a_resume_would_take_longer`
+- **Cost:** A single node that stalls repeatedly loses its streams to the others.
 
 ### The read timeout
 
@@ -86,13 +98,14 @@ Each section describes the code at the time of its fix. The [known issues](../do
 - **Test:** `test_stream_leaves_a_cut_off_node_for_its_only_peer`, `test_call_leaves_a_cut_off_node_for_its_only_peer`
 - **Cost:** If no node is healthy, a new prompt first goes to a node with a pipeline, which may have to refuse it.
 
-## Open: lost entry machines extend a call's 120 s
+## Lost entry machines extended a call's 120 s
 
 - **Found by:** An independent tester (a model).
 - **Symptom:** With all packets of seven entry nodes dropped, a non-streaming call through the proxy ended after 177 s.
 - **Cause:** The deadline starts after the first round over all nodes, and a connect timeout does not check it.
-- **Fix:** None was tried.
-- **Test:** `test_connect_timeouts_do_not_extend_the_resume_timeout` (`xfail`)
+- **Fix:** After a connect timeout, the remaining nodes are probed at once, and the round ends unless one answers.
+- **Test:** `test_connect_timeouts_do_not_extend_the_resume_timeout`, `test_connect_timeout_leads_to_the_node_that_answers`
+- **Cost:** A node that answers no probe is no longer tried in that round.
 
 ## The proxy's first DELETE after an outage got 404 for what it had deleted
 
@@ -254,7 +267,9 @@ Each section describes the code at the time of its fix. The [known issues](../do
 - **Fix:** It counts only from the sending of its headers. Beside an address that drops connections, the 503 now takes under 1 s.
 - **Test:** `test_call_that_discovers_a_silent_node_gets_the_refusal_of_the_other`
 - **Cost:** None.
-- **Open:** A frozen node's kernel accepts the prompt, as does a pooled connection to a lost machine (that test's `xfail` case).
-  A non-streaming response has no byte before its outcome, so the client sees the same if the node accepted the prompt first. With two
-  of three nodes frozen, the third cannot know either. Reporting its 503 would fail accepted requests in a short outage: on real
-  processes, the repeated prompts completed when the nodes returned after 42 s.
+- **Later:** A frozen node's kernel accepts the prompt, as does a pooled connection to a lost machine. A non-streaming response has no
+  byte before its outcome, so the client saw the same if the node had accepted the prompt first. It now sends a probe with the prompt,
+  which needs no fsync and so returns before an acceptance. Only a node that has answered counts as running the prompt
+  (`test_call_outlasts_refusals_if_its_node_answered_a_probe_before_it_froze`). Other prompts get the 503, with
+  `X-Request-May-Exist`, as streams do. They used to complete if the nodes returned within 120 s. The probe costs one request for
+  each non-streaming prompt, or less if prompts overlap.

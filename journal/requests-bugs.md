@@ -3,6 +3,26 @@
 Each section describes the code at the time of its fix. The [known issues](../docs/known-issues.md) list the bugs that are still open.
 Notes on holders, rosters and lookups concern the [replication](request-log-replication.md) that [groups](request-log-groups.md) replaced.
 
+## A cancel waited 41 s for a silent driver that had stalled
+
+- **Found by:** The project's own records.
+- **Cause:** Its timeout included the driver's stall allowance of up to 20 s twice, for the call and for the decision.
+- **Fix:** Only the allowance that a majority of the members needs counts.
+- **Test:** `test_cancel_does_not_wait_long_for_a_silent_driver_that_had_stalled`,
+  `test_cancel_has_every_token_of_a_driver_while_all_entry_nodes_stall`
+- **Cost:** A driver that stalls alone is passed over after the documented 1 s, so its client may have more tokens than the count.
+
+## A timeline's `longest_gap_s` differed from the client's
+
+- **Found by:** A comparison under faults, in 3 of 240 streams. Their records were not kept. 80 simulated runs with two faults each
+  showed the first two causes, and the third was documented.
+- **Cause:** Tokens reach the members sooner than the timeline, so a takeover within 0.5 s after a gap inherited its end without the gap.
+  A takeover after the last token counted the wait for the outcome. A busy driver's unreported tokens counted as silence.
+- **Fix:** A new longest gap sends a heartbeat. A completion adds no gap. Each token beyond the report takes one idle token time off the silence.
+- **Test:** `test_a_gap_survives_a_takeover_just_after_it`, `test_the_wait_for_the_outcome_is_no_gap`,
+  `test_tokens_that_a_busy_driver_had_not_reported_are_no_gap`
+- **What remains:** The figure is an entry node's, so it omits a wait of the client during which another driver received tokens.
+
 ## A stream was abandoned during a reconnect of 0.5 s
 
 - **Found by:** An independent tester (a model).
