@@ -3,6 +3,16 @@
 Each section describes the code at the time of its fix. The [known issues](../docs/known-issues.md) list the bugs that are still open.
 Notes on holders, rosters and lookups concern the [replication](request-log-replication.md) that [groups](request-log-groups.md) replaced.
 
+## A retry got 200 for a request with one copy
+
+- **Found by:** Simulator seed 1000059.
+- **Symptom:** A write reached one of three members, and got 503. A drain then left that member alone, and the retry got 200.
+- **Cause:** The third member was dead, so the view change could not rule out that it had the row, and had to keep it.
+- **Fix:** A view of one member records whether it inherited a running row that only one voter had. Idempotent retries in
+  that group then get 503 until it has a second member, unless this node has seen their acceptance.
+- **Test:** `test_retry_at_the_last_member_needs_a_second_copy`
+- **Cost:** That includes the retries of the group's other requests. Marking the row would change the format of every row.
+
 ## Unfinished requests vanished after a downtime
 
 - **Found by:** The project's own records, and an independent tester (a model).

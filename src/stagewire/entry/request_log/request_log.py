@@ -134,10 +134,16 @@ class RequestLog:
         """Choose the group, and so the id, of a new request. Create a group if none of the shard is available.
 
         With `is_idempotent`, first search the shard's groups for `key`. Otherwise `key` must be random, and no
-        message is sent. Raise `UnavailableError` if fewer than two stores are writable and `key` was not found.
+        message is sent. Raise `UnavailableError` if fewer than two stores are writable and `key` was not found,
+        or may have only one copy.
         """
         error_message = await self._importer.import_request(key) if is_idempotent else None
         location = await self._locator.locate_request(key, is_idempotent)
+        existing = location.existing
+        if existing and existing.status != "erased" and self._views.views[existing.group_id].has_single_copy:
+            raise create_unavailable_error(
+                f"the request may be recorded on fewer than {MIN_STORE_COUNT} entry nodes; start another entry node"
+            )
         location.may_exist |= error_message is not None
         return location
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -238,7 +239,7 @@ class ViewChanger:
             if _has_lost_majority(view, votes):
                 votes |= await self._ask_former_members(Vote(view.group_id, view.view_id, ballot), votes)
             registers = _merge_undecided_rows(view, votes.values())
-            successor = self._create_successor(view, members, votes, bool(registers))
+            successor = self._create_successor(view, members, votes, registers)
             # An outcome that was proposed before a long outage may be below the horizon, where no store can decide it.
             registers = [
                 each for each in registers if each.value and not 0 < each.value.expires_at_ms < successor.horizon_ms
@@ -291,12 +292,12 @@ class ViewChanger:
         return votes
 
     def _create_successor(
-        self, view: View, members: tuple[Member, ...], votes: dict[StoreId, VoteReply], has_undecided_rows: bool
+        self, view: View, members: tuple[Member, ...], votes: dict[StoreId, VoteReply], undecided_rows: list[Register]
     ) -> View:
         floor_s, retention_s = self._views.get_time_s(view.group_id), self._context.retention_s
         horizon_ms = int(1000 * (floor_s - retention_s - TOMBSTONE_MARGIN_S)) // view.bucket_ms * view.bucket_ms
         doubt_until_s = floor_s + retention_s if _has_lost_majority(view, votes) else view.doubt_until_s
-        is_empty = not has_undecided_rows and not any(vote.digests for vote in votes.values())
+        is_empty = not undecided_rows and not any(vote.digests for vote in votes.values())
         is_empty &= not self._context.old_roster.pending_stores  # The group may still have to import requests.
         is_superseded = any(
             other.rank < view.rank and self._groups.can_accept_requests(other)
@@ -305,6 +306,9 @@ class ViewChanger:
         if is_empty and is_superseded and doubt_until_s <= floor_s and floor_s - view.floor_s > MAX_VIEW_AGE_S:
             members = ()
         former_stores = view.former_stores or tuple(member.store_id for member in view.members)
+        has_single_copy = view.has_single_copy
+        if len(view.members) > 1:
+            has_single_copy = _has_single_copy(undecided_rows, votes.values())
         return replace(
             view,
             view_id=self._context.create_random_id(),
@@ -315,6 +319,7 @@ class ViewChanger:
             horizon_ms=max(horizon_ms, view.horizon_ms),
             doubt_until_s=doubt_until_s,
             former_stores=former_stores if len(members) == 1 else (),
+            has_single_copy=has_single_copy and len(members) == 1,
         )
 
     async def _stage_without_copy(self, stage: StageRows, votes: Collection[VoteReply]) -> bool:
@@ -345,6 +350,12 @@ class ViewChanger:
 
 def _has_lost_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:
     return len(view.members) - sum(vote.is_intact for vote in votes.values()) >= view.majority
+
+
+def _has_single_copy(rows: Iterable[Register], votes: Collection[VoteReply]) -> bool:
+    """Return whether one of the running `rows` may be a failed write, of which a missing member has no copy either."""
+    copy_counts = Counter(key for vote in votes for key in {each.key for each in vote.registers if each.value})
+    return any(row.body_id and copy_counts[row.key] < MIN_STORE_COUNT for row in rows)
 
 
 def _merge_undecided_rows(view: View, votes: Collection[VoteReply]) -> list[Register]:

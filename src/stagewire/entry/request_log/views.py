@@ -37,6 +37,7 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     horizon_ms: int = 0  # A row that expired earlier counts as absent. It is a multiple of `bucket_ms`.
     doubt_until_s: float = 0.0  # Until then, an absent request may have been lost.
     former_stores: tuple[StoreId, ...] = ()  # Of the last view with several members, if this one has only one.
+    has_single_copy: bool = False  # Its only member may have inherited a failed write, which no other store had.
 
     @property
     def majority(self) -> int:
