@@ -56,7 +56,7 @@ Each section describes the code at the time of its fix. The [known issues](../do
 - **Later:** A node that has stalled can answer `/health` with 503 before it sends its waiting tokens. Its streams now move only after
   a second such answer, one token interval later (`test_only_a_second_unhealthy_probe_moves_a_stream`). That delays the departure
   from a cut-off node by this interval.
-- **Not a bug:** A test demanded that a node's first stall of 2.5 s move no stream while the others answer promptly. That cannot be
+- **A limit, not fixed:** A test demanded that a node's first stall of 2.5 s move no stream while the others answer promptly. That cannot be
   told from a freeze, so it contradicts the next section, and was replaced by its tests. A needless hedge
   [attaches](takeover-attach.md), and computes nothing again.
 

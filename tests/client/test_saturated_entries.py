@@ -101,6 +101,22 @@ async def test_stall_moves_no_stream_if_a_resume_would_take_longer(monkeypatch, 
     assert not await check_stalled_entry(monkeypatch, 0.45, earlier_stalls, other_delay_s)
 
 
+@pytest.mark.parametrize(
+    ("stalls_s", "expected_s"),
+    [
+        ([0.0, 0.0, 0.0], 0.2),
+        ([0.01, 0.04, 0.04], 0.2),
+        ([2.5, 2.5, 0.0], 0.2),
+        ([0.0, 0.3, 0.8], 1.2),
+        ([0.1, 0.8], 0.4),
+        ([9.0, 9.0, 9.0], 20.0),
+    ],
+)
+def test_stall_timeout_follows_the_recent_stalls_of_most_nodes(stalls_s, expected_s):
+    entries = [Entry("url", stalls=deque([(monotonic(), stall_s)])) for stall_s in stalls_s]
+    assert EntryMonitor(entries, None)._compute_stall_timeout(entries[0], monotonic() + 1) == pytest.approx(expected_s)
+
+
 async def test_only_a_second_unhealthy_probe_moves_a_stream():
     async with serve_scripts() as entries, aiohttp.ClientSession() as session:
         (entry, other), suspicions = map(Entry, entries.urls), []
