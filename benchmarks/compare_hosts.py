@@ -23,7 +23,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 from hosts_report import print_report  # noqa: E402
 from hosts_runner import HostRun, prepare_programs  # noqa: E402
-from hosts_timetable import FAULT_SPACINGS_S, STAGE_COUNT, build_timetable, format_timetable  # noqa: E402
+from hosts_timetable import FAULT_SPACINGS_S, build_timetable, format_timetable  # noqa: E402
 from link_ranking import get_ranking_duration, rank_hosts  # noqa: E402
 
 from stagewire.errors import UsageError  # noqa: E402
@@ -64,7 +64,7 @@ def execute_runs(arguments):
     stage_hosts = arguments.stage_hosts = hosts[arguments.entry_count + arguments.client_count :]
     if not 0 <= arguments.host_index < len(hosts):
         raise UsageError(f"--host-index {arguments.host_index} is not an index of the {len(hosts)} hosts")
-    if len(stage_hosts) < arguments.pipelines * STAGE_COUNT:
+    if len(stage_hosts) < arguments.pipelines * arguments.stage_count:
         raise UsageError(f"{len(hosts)} hosts are too few for --entry-count, --client-count and --pipelines")
     host_ranges = hosts[: arguments.entry_count], stage_hosts
     arguments.sites = {
@@ -114,6 +114,7 @@ def main():
     run.add_argument("--client-count", type=int, default=6, help="the next hosts run the load")
     run.add_argument("--site-count", type=int, default=1, help="each role's hosts form this many equal ranges")
     run.add_argument("--pipelines", type=int, default=12)
+    run.add_argument("--stage-count", type=int, default=8, help="fewer load the entry nodes alike with fewer hosts")
     run.add_argument("--run", action="append", default=[], metavar="NAME:KEY=VALUE,...")
     run.add_argument("--defaults", default="", metavar="KEY=VALUE,...", help="for every run")
     run.add_argument("--rounds", type=int, default=1, help="repetitions of the list of runs")

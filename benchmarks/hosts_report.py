@@ -14,7 +14,7 @@ from functools import partial
 import msgspec
 import numpy as np
 from hosts_runner import LOG_FILE_NAME, RESULT_FILE_NAME, HostResult
-from hosts_timetable import STAGE_COUNT, Run
+from hosts_timetable import Run
 from hosts_timing import count_new_positions, describe_timing, list_placements
 
 from stagewire.errors import UsageError
@@ -90,7 +90,7 @@ def add_window_columns(summary, figures, results):
         cpu_s[result.role] += last.process_cpu_s - first.process_cpu_s
         if first.metrics and last.metrics:
             position_count += last.metrics["positions_processed_total"] - first.metrics["positions_processed_total"]
-    useful_count = (figures.token_count + figures.prompt_position_count) * STAGE_COUNT
+    useful_count = (figures.token_count + figures.prompt_position_count) * summary.run.stage_count
     summary.columns |= {
         "prompt/s": f"{figures.prompt_position_count / duration_s:.0f}",
         "first": format_durations(figures.first_tokens),
@@ -243,7 +243,7 @@ def summarize_run(directories, worst_count, has_timing):
     summary = RunSummary(run := results[0].run)
     errors = [f"ERROR {result.host}: {error}" for result in results for error in result.errors]
     summary.details += errors[:MAX_ERROR_COUNT]
-    expected_count = run.pipeline_count * STAGE_COUNT if run.is_bare else run.host_count
+    expected_count = run.pipeline_count * run.stage_count if run.is_bare else run.host_count
     if len(results) < expected_count or len(errors) > MAX_ERROR_COUNT:
         summary.details.append(f"ERROR {len(results)} of {expected_count} hosts reported, with {len(errors)} errors")
     if run.is_bare:

@@ -20,7 +20,7 @@ from typing import Literal
 import msgspec
 import psutil
 from hosts_statuses import StatusClients
-from hosts_timetable import CLEANUP_S, STAGE_COUNT, Run, list_faults, sleep_until
+from hosts_timetable import CLEANUP_S, Run, list_faults, sleep_until
 from prometheus_client.parser import text_string_to_metric_families
 
 from stagewire.api.metrics import METRIC_PREFIX
@@ -96,7 +96,7 @@ class HostRun:
         self.host = arguments.hosts[arguments.host_index]
         self.entry_hosts = arguments.hosts[: arguments.entry_count]
         self.client_hosts = arguments.hosts[arguments.entry_count :][: arguments.client_count]
-        self.stage_hosts = ranked_hosts[: run.pipeline_count * STAGE_COUNT]
+        self.stage_hosts = ranked_hosts[: run.pipeline_count * run.stage_count]
         self.is_included = self.host in [*self.entry_hosts, *self.client_hosts, *ranked_hosts][: run.host_count]
         self.port = arguments.port + 1 + PORTS_PER_RUN * (run_index % PORT_CYCLE_RUN_COUNT)
         self.http_port, self.metrics_port = self.port + 1, self.port + 2
@@ -108,6 +108,7 @@ class HostRun:
         self.partial_path = self.output_directory / f"partial-{RESULT_FILE_NAME}"
         # Without a limit, enough spares would form a further pipeline.
         settings = run.options.config | ({"cluster.pipeline_count": run.pipeline_count} if run.options.spares else {})
+        settings["model.stage_count"] = run.stage_count
         self.config_text = "".join(f"{key} = {value}\n" for key, value in settings.items())
         self.cluster_key = b64encode(hashlib.sha256(f"cluster/{run.directory_name}/{secret}".encode()).digest())
         self.api_key = hashlib.sha256(f"api/{run.directory_name}/{secret}".encode()).hexdigest()
@@ -184,15 +185,15 @@ class HostRun:
         else:
             command += ["--metrics", f"{self.metrics_host}:{self.metrics_port}"]
         if options.placement == "pinned" and self.host in self.stage_hosts:
-            pipeline, stage_index = divmod(self.stage_hosts.index(self.host), STAGE_COUNT)
+            pipeline, stage_index = divmod(self.stage_hosts.index(self.host), self.run.stage_count)
             command += ["--pipeline", pipeline, "--stage", stage_index]
         keys = {"STAGEWIRE_CLUSTER_KEY": self.cluster_key.decode(), "STAGEWIRE_API_KEYS": self.api_key}
         self.start_process(command, env=build_node_environment(options.source) | keys | options.environment)
 
     def prepare_bare_stage(self):
         """Return the function that starts it."""
-        pipeline, stage_index = divmod(self.stage_hosts.index(self.host), STAGE_COUNT)
-        successor = self.stage_hosts[pipeline * STAGE_COUNT + (stage_index + 1) % STAGE_COUNT]
+        pipeline, stage_index = divmod(self.stage_hosts.index(self.host), self.run.stage_count)
+        successor = self.stage_hosts[pipeline * self.run.stage_count + (stage_index + 1) % self.run.stage_count]
         listen_ip, successor_ip = map(socket.gethostbyname, (self.arguments.listen_host, successor))
         command = [self.arguments.data_directory / BARE_PROGRAM_NAME, stage_index, listen_ip, self.port, successor_ip]
         command += [self.run.load_at, self.run.window_start, self.run.window_end]

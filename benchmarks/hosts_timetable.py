@@ -7,10 +7,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from stagewire.config import Config
 from stagewire.errors import UsageError
 
-STAGE_COUNT = Config().model.stage_count
 BARE_SOURCE = "bare"
 # The default seconds from each fault to the next.
 FAULT_SPACINGS_S = {
@@ -68,6 +66,7 @@ class Run(msgspec.Struct):
     phases: list[Phase]
     load_end: float
     ended_at: float
+    stage_count: int = 8
 
     @property
     def directory_name(self):
@@ -124,7 +123,7 @@ def build_timetable(arguments, start):
         options.seed += round_index
         if options.conversations % arguments.client_count:
             raise UsageError(f"--run {text!r}: conversations is no multiple of --client-count {arguments.client_count}")
-        host_count = arguments.entry_count + arguments.client_count + arguments.pipelines * STAGE_COUNT
+        host_count = arguments.entry_count + arguments.client_count + arguments.pipelines * arguments.stage_count
         if options.source == BARE_SOURCE:
             options = msgspec.structs.replace(options, placement="pinned", faults="none", startup=2, stop=0)
         elif options.spares:
@@ -138,7 +137,7 @@ def build_timetable(arguments, start):
         load_end = phases[-1].end if phases else window_end
         ended_at = load_end + options.stop + CLEANUP_S
         times = start, load_at, window_start, window_end, phases, load_end, ended_at
-        runs.append(Run(name, options, arguments.pipelines, host_count, *times))
+        runs.append(Run(name, options, arguments.pipelines, host_count, *times, arguments.stage_count))
         start = ended_at
     return runs
 

@@ -4,7 +4,6 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
-from hosts_timetable import STAGE_COUNT
 
 from stagewire.config import Config
 from stagewire.launcher.event_logs import select_events
@@ -184,7 +183,7 @@ def describe_requests(run, streams, pipelines, placements):
     ]
     if token_times:
         typical_ms, slowest_ms = 1000 * np.percentile(token_times, [50, 99])
-        lap_ms = 1000 * STAGE_COUNT * TOKEN_S
+        lap_ms = 1000 * run.stage_count * TOKEN_S
         yield f"a stream's mean token time, ms: p50 {typical_ms:.0f}, p99 {slowest_ms:.0f}; an idle lap {lap_ms:.0f}"
 
 

@@ -13,7 +13,7 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
-from hosts_timetable import STAGE_COUNT, sleep_until
+from hosts_timetable import sleep_until
 
 from stagewire.errors import UsageError
 
@@ -104,14 +104,14 @@ def find_groups(hosts, rates, fast_rate):
 
 def order_hosts(hosts, rates, fast_rate):
     """Return pipelines within one group each, fastest first, then the other hosts. A last stage sends no activation."""
-    pipelines, remainder, sender_count, capacities = [], [], STAGE_COUNT - 1, {}
+    pipelines, remainder, sender_count, capacities = [], [], arguments.stage_count - 1, {}
     groups = find_groups(hosts, rates, fast_rate)
     for group in groups:
         for host in group:
             group_rates = [rate for peer, rate in rates.get(host, {}).items() if peer in group]
             capacities[host] = statistics.median(group_rates or [0])
         group.sort(key=lambda host: -capacities[host])
-        count = len(group) // STAGE_COUNT
+        count = len(group) // arguments.stage_count
         pipelines += [[*group[index * sender_count :][:sender_count], group[-1 - index]] for index in range(count)]
         remainder += group[count * sender_count : len(group) - count]
     pipelines.sort(key=lambda pipeline: -capacities[pipeline[-2]])
