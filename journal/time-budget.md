@@ -258,3 +258,6 @@ simulator has no CPU time.
 The questions: what delays outcomes and cancels after a heal, do those requests finish, and where do the slowest streams of a killed entry node wait?
 160 machines showed neither. Beside the load, a UDP probe records when each pair of entry and client machines can really exchange packets, and how
 long the first packet to a stage machine takes, because the network's tunnels may explain a part of both.
+
+The next question: does a shorter switch interval of the entry process end the collapse that this run showed? One host's cores are too fast to show
+it. 60 pipelines of two stages put the same 900 streams on the entry nodes with 135 machines.

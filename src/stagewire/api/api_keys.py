@@ -7,7 +7,6 @@ import asyncio
 import os
 import re
 import secrets
-import sys
 import tomllib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -24,7 +23,6 @@ API_KEYS_VARIABLE = "STAGEWIRE_API_KEYS"
 CLIENT_KEY_VARIABLE = "STAGEWIRE_API_KEY"
 MIN_API_KEY_CHARACTERS = 16
 UNNAMED_KEY_NAME = "unnamed"
-RELOAD_SWITCH_INTERVAL_S = 0.0002
 
 _COMMENT_PATTERN = re.compile(r"(?:^|\s)#.*")
 _KEY_PATTERN = re.compile(r"""[^\x00-\x20\x7f-\U0010ffff#,;"']*""")
@@ -74,16 +72,8 @@ def load_api_keys(environ: Mapping[str, str] = os.environ) -> list[ApiKey]:
 
 
 async def reload_api_keys() -> list[ApiKey]:
-    """Run `load_api_keys` in a thread, because a file of 12,000 keys takes 0.3 s of CPU time.
-
-    The event loop waits one switch interval for the GIL before each of its callbacks, so that interval is shortened.
-    """
-    switch_interval_s = sys.getswitchinterval()
-    sys.setswitchinterval(RELOAD_SWITCH_INTERVAL_S)
-    try:
-        return await asyncio.to_thread(load_api_keys)
-    finally:
-        sys.setswitchinterval(switch_interval_s)
+    """Run `load_api_keys` in a thread, because a file of 12,000 keys takes 0.3 s of CPU time."""
+    return await asyncio.to_thread(load_api_keys)
 
 
 def load_client_key(environ: Mapping[str, str] = os.environ) -> str | None:

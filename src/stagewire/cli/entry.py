@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import ipaddress
+import sys
 from pathlib import Path
 
 from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys, reload_api_keys
@@ -26,6 +27,9 @@ from stagewire.transport.environment import get_cluster_keys, open_environment
 from stagewire.transport.keys import CLUSTER_KEY_VARIABLE, load_cluster_keys
 
 GC_THRESHOLD = 10_000  # At Python's default, collections of requests in progress take a tenth of a saturated node.
+# The disk thread releases the GIL in each SQLite call, and the event loop in each callback. Either then waits at least
+# this long while the other computes. Python's default of 5 ms starves the request log (journal/request-log-speed.md).
+SWITCH_INTERVAL_S = 0.0002
 
 
 def run_entry(arguments: list[str]) -> None:
@@ -76,6 +80,7 @@ def run_entry(arguments: list[str]) -> None:
             return await serve_until_stopped(node, url=url)
 
     gc.set_threshold(GC_THRESHOLD)
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
     run_node_process(serve_entry())
 
 
