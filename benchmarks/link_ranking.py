@@ -102,16 +102,16 @@ def find_groups(hosts, rates, fast_rate):
     return [[host for host in hosts if labels[host] == label] for label, _ in Counter(labels.values()).most_common()]
 
 
-def order_hosts(hosts, rates, fast_rate):
+def order_hosts(hosts, rates, fast_rate, stage_count):
     """Return pipelines within one group each, fastest first, then the other hosts. A last stage sends no activation."""
-    pipelines, remainder, sender_count, capacities = [], [], arguments.stage_count - 1, {}
+    pipelines, remainder, sender_count, capacities = [], [], stage_count - 1, {}
     groups = find_groups(hosts, rates, fast_rate)
     for group in groups:
         for host in group:
             group_rates = [rate for peer, rate in rates.get(host, {}).items() if peer in group]
             capacities[host] = statistics.median(group_rates or [0])
         group.sort(key=lambda host: -capacities[host])
-        count = len(group) // arguments.stage_count
+        count = len(group) // stage_count
         pipelines += [[*group[index * sender_count :][:sender_count], group[-1 - index]] for index in range(count)]
         remainder += group[count * sender_count : len(group) - count]
     pipelines.sort(key=lambda pipeline: -capacities[pipeline[-2]])
@@ -134,7 +134,7 @@ def rank_hosts(arguments):
 
         serve_connections((arguments.listen_host, arguments.port), exchange_rates)
         sleep_until(ended_at - REPLY_S)
-        order += order_hosts(stage_hosts, dict(rates), arguments.fast_rate)
+        order += order_hosts(stage_hosts, dict(rates), arguments.fast_rate, arguments.stage_count)
         is_ordered.set()
         sleep_until(ended_at)
         return order

@@ -41,3 +41,31 @@ One run for each size.
 
 A store fetches about 3,000 requests/s, so a drain finishes within its 20 s only up to about 60,000 requests for each
 receiving store. Beyond that, the other holders finish the repair.
+
+## The disk thread starved for the GIL
+
+On 480 machines, four entry nodes were killed 8 s apart. Streams on a live node then paused for up to 23 s, and 481 requests were open at the end.
+The same happened after a partition's heal. The first guess was the network, whose tunnels can delay a first packet, but a UDP probe beside the load had
+a p99 under 70 ms. The view changes fell from seven to one a second as the event loops filled their cores.
+
+The disk thread releases the GIL in every SQLite call, and Python 3.11 does so for every column of a row. To get it back, a thread waits one switch
+interval, 5 ms by default, and only then asks the holder to yield. An event loop that releases and retakes the GIL more often restarts that wait each
+time. A thread that repeats a transaction of five statements in memory, beside a saturated uvloop, one run of 1.5 s each:
+
+| Switch interval | Transactions/s, loop iterations of 1 ms | Of 10 ms |
+|---|---|---|
+| 5 ms | 0.7 | 553 |
+| 1 ms | 1,630 | 176 |
+| 0.2 ms | 1,975 | 3,063 |
+| 0.05 ms | 4,261 | 4,043 |
+
+The entry process now runs at 0.2 ms. That replaced the key reload's own temporary interval. At 0.05 ms the loop lost a further fifth of its work in the
+first column. On 135 machines with the same entry load, one run each, the four kills gave:
+
+| | Fault gap, p99 | Open at the end | Cores of all entry processes before the kills |
+|---|---|---|---|
+| bbbe7c7 | Over 7 s | 81 | 4.9 |
+| With 0.2 ms alone | 6.8 s | 4 | 5.2 |
+| With fewer concurrent view changes and resumes that skip the read (5b25e34) as well | 1.8 s | 0 | 5.0 to 5.8 |
+
+So the interval ends the starvation, but the repair's own work was the larger cause. A separate process for the disk would remove the lock, and was not built.

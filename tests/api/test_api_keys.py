@@ -1,5 +1,4 @@
 import asyncio
-import sys
 import threading
 
 import pytest
@@ -134,8 +133,7 @@ def test_client_key_that_is_not_one_key_is_refused_without_being_quoted(text):
 
 
 async def test_the_event_loop_runs_during_a_reload(monkeypatch):
-    has_loop_run, switch_interval_s = threading.Event(), sys.getswitchinterval()
+    has_loop_run = threading.Event()
     monkeypatch.setattr(api_keys_module, "load_api_keys", lambda: [has_loop_run.wait(10)])
     asyncio.get_running_loop().call_soon(has_loop_run.set)
     assert await api_keys_module.reload_api_keys() == [True]
-    assert sys.getswitchinterval() == pytest.approx(switch_interval_s, abs=2e-6)
