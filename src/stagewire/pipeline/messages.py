@@ -108,7 +108,7 @@ def compute_queue_offset(own_time_s: float, is_replay: bool, was_interrupted: bo
     """Return what stage 0 adds to an input's deadline. A replay precedes every prompt that can still wait (S2).
 
     Long replays start first, because the short ones that remain can be spread evenly. One that is late in any case
-    overtakes none. One of the lowest class precedes only the prompts of that class. The prompts that a fault has
+    overtakes none, and beyond `PROMISED_WAIT_S` it yields to the inputs that it would make late. One of the lowest class precedes only the prompts of that class. The prompts that a fault has
     interrupted follow in the same order, unless one would fill the queue by itself.
     """
     if not is_replay:
@@ -116,6 +116,8 @@ def compute_queue_offset(own_time_s: float, is_replay: bool, was_interrupted: bo
         return CLASS_OFFSETS_S[priority] + (-1 if is_longest_first else PROMPT_LENGTH_FACTOR) * own_time_s
     if priority is Priority.BATCH:
         return CLASS_OFFSETS_S[priority]
+    if own_time_s > PROMISED_WAIT_S:
+        return CLASS_OFFSETS_S[priority] - MAX_TOKEN_WAIT_S + own_time_s
     return CLASS_OFFSETS_S[priority] - MAX_TOKEN_WAIT_S - (own_time_s if own_time_s < MAX_TOKEN_WAIT_S else 0.0)
 
 
@@ -316,6 +318,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     preceding_count: int = 0  # Unsent positions of other inputs before its next one. 0 while it has any in flight.
     priority: Priority = Priority.DEFAULT
     is_replay: bool = False
+    fetch_s: float = 0.0  # That its slowest stage still needs to fetch blocks. 0 unless a stage has measured it.
 
 
 class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):

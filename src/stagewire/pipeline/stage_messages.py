@@ -29,6 +29,7 @@ class FetchProgress(EpochMessage, tag="fetch_progress"):
     """The sender has not opened the attempt yet, because the source of its blocks is still sending."""
 
     attempt_id: str
+    remaining_s: float = 0.0  # At the source's rate so far.
 
 
 class SetCopyTargets(EpochMessage, tag="set_copy_targets"):

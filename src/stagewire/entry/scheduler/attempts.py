@@ -223,7 +223,7 @@ class AttemptTable:
             stream.cache_namespace,
             attempt.copy_targets,
             block_sources,
-            stored_count=stream.stored_count,
+            stored_count=stream.get_stored_count(view),
             is_isolated=stream.history.is_isolated,
             cache_lifetime_s=get_lifetime_s(retention_s, record.is_stored),
         )

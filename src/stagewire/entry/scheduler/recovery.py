@@ -131,7 +131,8 @@ def decide_hedge_result(attempt: Attempt, hedge: Attempt, now: float) -> Decisio
     """
     if now - hedge.opened_at < settings.MIN_EVIDENCE_S or not (attempt.is_advancing and hedge.is_advancing):
         return None
-    if (own := attempt.prefill) and (other := hedge.prefill) and other.position_count < own.position_count:
+    own, other = attempt.prefill, hedge.prefill
+    if own and other and other.is_opened and other.position_count < own.position_count:
         return Decision(Action.PROMOTE_HEDGE)
     own_s, other_s = (estimate_next_token(item.view, item.stream, now, item).total_s for item in (attempt, hedge))
     return Decision(Action.CLOSE_HEDGE) if attempt.has_token or not is_much_slower(own_s, other_s) else None
@@ -247,16 +248,19 @@ def _is_too_slow(attempt: Attempt, median: PipelineView, now: float) -> bool:
 def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decision:
     """Move an attempt that has no token, if that shortens the longest wait that it affects by `min_gain_s`.
 
-    The gain must also exceed the error of its estimate, which grows with the input's length.
+    The gain must also exceed the error of its estimate, which grows with the input's length, and a lap of each
+    pipeline: the move discards the chunks in flight, and the target's stages must open it first.
     """
     stream, views = attempt.stream, attempt.stream.list_alternatives()
     if attempt.is_fetching and not attempt.view.status.is_draining:  # A new fetch would wait for the same sources.
         views = [other for other in views if stream.locations.get(other.location)]
     own = estimate_next_token(attempt.view, stream, now, attempt)
-    remaining_s, min_gain_s = own.total_s, min_gain_s + settings.ESTIMATE_ERROR * own.total_s
+    remaining_s = own.total_s
+    min_gain_s += settings.ESTIMATE_ERROR * own.total_s + attempt.view.status.ring_time_s
     for target, estimate, _ in rank_pipelines(stream, views, now) if remaining_s > min_gain_s else ():
         overtaken_wait_s = MAX_TOKEN_WAIT_S - estimate.slack_s  # The longest of the inputs that it would delay.
-        if remaining_s - max(estimate.total_s, overtaken_wait_s - (now - stream.waiting_since)) > min_gain_s:
+        wait_s = max(estimate.total_s + target.status.ring_time_s, overtaken_wait_s - (now - stream.waiting_since))
+        if remaining_s - wait_s > min_gain_s:
             return Decision(Action.MOVE, target)
     return Decision(Action.STAY)
 

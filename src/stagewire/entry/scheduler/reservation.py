@@ -31,7 +31,7 @@ class Reservations:
 
     async def reserve_pipeline(self, stream: Stream, entry_count: int) -> None:
         """Return once stage 0 has taken an attempt, or `stream` may wait out an outage. Raise `OverloadedError`."""
-        locations, remote_count = stream.locations.copy(), None
+        locations, stored_count, remote_count = stream.locations.copy(), stream.stored_count, None
         while not stream.history.is_suspended:  # Otherwise stage 0 took an attempt, whose pipeline was then lost.
             views = stream.list_alternatives() if stream.is_encodable else []
             stream.pool.update_peak(self._clock.now())
@@ -49,7 +49,10 @@ class Reservations:
             elif decision.view is not None:
                 attempt = self._table.start_attempt(stream, decision.view, decision.limits)
                 if await self._confirm_attempt(attempt, decision):
+                    stream.set_stored_count(max(stored_count, stream.stored_count))  # For a later move.
                     return
+                if attempt.start_position is not None:
+                    stored_count = min(stored_count, attempt.start_position)
                 self._table.close_attempt(attempt)
                 stream.reset_placement(locations)
             elif remote_count is None:
@@ -101,9 +104,12 @@ class Reservations:
             return True
         deadline = min(deadline, attempt.opened_at + settings.MAX_PREFIX_WAIT_S)
         while stream.attempt is attempt and attempt.start_position is None and clock.now() < deadline:
+            if not view.is_responsive:
+                break
             await view.wait_for_status()
         if stream.attempt is attempt and (attempt.start_position or 0) >= decision.min_stored_count:
             return True
         self._table.close_attempt(attempt)
-        stream.set_stored_count(attempt.start_position or 0)
+        if view.is_responsive:  # A fault says nothing about the copies.
+            stream.set_stored_count(attempt.start_position or 0)
         return False

@@ -78,6 +78,7 @@ def estimate_next_token(
     has_capacity = stream.count_new_blocks(view) <= status.free_block_count or not view.sequence_count
     if own := attempt and attempt.prefill:
         due_in_s, has_capacity = own.due_in_s, not own.is_waiting_for_kv
+        restore_s = own.fetch_s or restore_s
         if own.is_opened:
             own_count, restore_s = own.position_count, 0.0
     own_s, queue_s, finish_s, imposed_s, slack_s = own_count * position_time_s, 0.0, 0.0, 0.0, math.inf
@@ -89,7 +90,9 @@ def estimate_next_token(
             queue_s = finish_s
         else:
             imposed_s += own_s
-            if prefill.is_replay or not stream.is_replay:  # A replay delays the prompts of whichever pipeline runs it.
+            if prefill.is_replay and stream.is_reserving and prefill.priority is not Priority.BATCH:
+                slack_s = min(slack_s, -finish_s)
+            elif prefill.is_replay or not stream.is_replay:  # A replay delays the prompts of whichever pipeline runs it.
                 allowed_s = compute_allowed_wait(prefill.total_count * position_time_s)
                 slack_s = min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
     # The last chunk of a long input, or all of a short one, passes the stages one after another.

@@ -527,6 +527,8 @@ class Stream:
         The first fault only sets the position to compare with, and a planned move is no fault.
         """
         history, attempt.start_position = self.history, position
+        if attempt is self.attempt and not self.token_ids:
+            self._add_location(attempt.view.location, True)
         if attempt.reason is AttemptReason.NEW:
             self._checkpoint = msgspec.structs.replace(self._checkpoint, cached_token_count=position)
             return
@@ -611,8 +613,8 @@ class Stream:
             self.fail(STAGE_UNAVAILABLE, f"no pipeline {cause} for {timer.timeout_s:g} s")
 
     def _add_location(self, location: Location, is_complete: bool | None = None) -> None:
-        """By default a new location is complete only if it receives the blocks from the request's start."""
-        was_complete = self.locations.pop(location, not self.token_ids)
+        """By default a new location is complete only if it receives the blocks from near the request's start."""
+        was_complete = self.locations.pop(location, not self.token_ids and self.stored_count < MIN_COSTLY_POSITIONS)
         self.locations[location] = was_complete if is_complete is None else is_complete
         if len(self.locations) > settings.MAX_LOCATION_COUNT:
             del self.locations[next(iter(self.locations))]

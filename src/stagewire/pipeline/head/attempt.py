@@ -46,6 +46,7 @@ class HeadAttempt:
     is_held: bool = False  # That token waits for credit.
     started_at: float = 0.0  # When it got its KV capacity.
     fetched_at: float = -math.inf  # When a stage last reported that its fetch advances.
+    fetch_times: dict[ActorAddress, float] = field(default_factory=dict)  # The seconds left, of each stage that fetches.
     setup_s: float = 0.0  # For its own fetch and input.
     first_token_at: float = math.inf
     token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That it has produced.
@@ -97,7 +98,7 @@ class HeadAttempt:
         return self.spec.input_count > self.spec.prompt_count
 
     def compute_deadline(self, position_time_s: float) -> float:
-        own_time_s = (self.spec.input_count - self.start_position) * position_time_s
+        own_time_s = (self.spec.input_count - max(self.start_position, self._assumed_position)) * position_time_s
         offset_s = compute_queue_offset(
             own_time_s, self.is_replay, self.request.deadline.was_interrupted, self.input_priority
         )
@@ -110,6 +111,10 @@ class HeadAttempt:
 
     @property
     def expected_count(self) -> int:
-        """The positions to compute. Until every stage has answered, an interrupted stream counts on its blocks."""
-        is_restoring = self.unopened_count != 0 and self.is_replay
-        return self.remaining_count - (self.spec.stored_count if is_restoring else 0)
+        """The positions to compute."""
+        return self.spec.input_count - max(self.processed_position, self._assumed_position)
+
+    @property
+    def _assumed_position(self) -> int:
+        """Until every stage has answered, it counts on the blocks that its entry node expects."""
+        return self.spec.stored_count if self.unopened_count != 0 else 0

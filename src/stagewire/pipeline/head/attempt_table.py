@@ -133,6 +133,7 @@ class HeadAttemptTable:
                 preceding_counts.get(attempt, 0),
                 attempt.priority,
                 attempt.is_replay,
+                max(attempt.fetch_times.values(), default=0.0),
             )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token
@@ -189,6 +190,7 @@ class HeadAttemptTable:
         row_count = min(row_count, message.row_count) if block_count == message.block_count else 0
         attempt.stored_prefix = min(block_count, message.block_count), row_count
         attempt.unopened_count -= 1
+        attempt.fetch_times.pop(sender, None)
         if not attempt.unopened_count:
             position = attempt.stored_prefix[0] * BLOCK_POSITIONS + row_count
             attempt.start_position = attempt.sent_position = attempt.processed_position = position
@@ -203,7 +205,7 @@ class HeadAttemptTable:
 
     def handle_fetch_progress(self, sender: ActorAddress, message: FetchProgress) -> None:
         if attempt := self.attempts.get(message.attempt_id):
-            attempt.fetched_at = self._clock.now()
+            attempt.fetched_at, attempt.fetch_times[sender] = self._clock.now(), message.remaining_s
 
     def handle_failed(self, sender: ActorAddress, message: SequenceFailed) -> None:
         if attempt := self.attempts.get(message.attempt_id):

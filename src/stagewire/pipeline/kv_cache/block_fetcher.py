@@ -31,7 +31,7 @@ class _Fetch:
     missing_keys: deque[bytes]
     block_replay_s: float
     ring_time_s: float
-    handle_progress: Callable[[], None]
+    handle_progress: Callable[[float], None]
     handle_end: Callable[[], None]
     unanswered_count: int
     progress_at: float
@@ -41,6 +41,8 @@ class _Fetch:
     source: ActorAddress | None = None
     timer: Timer | None = None
     replayed_at: float = 0.0  # When a replay would have computed the blocks that `source` has sent since the request.
+    requested_at: float = 0.0
+    received_count: int = 0  # Blocks from `source` since then, for any fetch.
 
     @property
     def deadline(self) -> float:
@@ -51,6 +53,12 @@ class _Fetch:
         timeout_s = min(timeout_s, self.max_answer_time_s) if self.source is None else timeout_s
         timeout_s += SETUP_ROUND_TRIPS * self.ring_time_s
         return self.progress_at + (timeout_s if self.source is None else max(timeout_s, MIN_TRANSFER_TIMEOUT_S))
+
+    def estimate_remaining_time(self, fetches: list["_Fetch"]) -> float:
+        """`fetches` are all those from `source`, which sends the shortest first."""
+        counts = (len(fetch.missing_keys) for fetch in fetches)
+        block_count = sum(count for count in counts if count <= len(self.missing_keys))
+        return block_count * (self.progress_at - self.requested_at) / self.received_count if self.received_count else 0
 
 
 class BlockFetcher:
@@ -70,14 +78,14 @@ class BlockFetcher:
         sources: list[ActorAddress],
         position_time_s: float,
         ring_time_s: float,
-        handle_progress: Callable[[], None],
+        handle_progress: Callable[[float], None],
         handle_end: Callable[[], None],
         max_answer_time_s: float = MAX_FETCH_SILENCE_S,
     ) -> None:
         """Pin and append to `chain` as many of `keys` as arrive, then call `handle_end`, unless cancelled.
 
         `position_time_s` is the time to replay one position. With 0, nothing is fetched. This stage's own address
-        is the source for its disk.
+        is the source for its disk. `handle_progress` gets the seconds that remain.
         """
         block_replay_s = BLOCK_POSITIONS * position_time_s
         # The times may be stale, so the replay must also send few more bytes than the fetch.
@@ -113,23 +121,26 @@ class BlockFetcher:
 
     def handle_blocks(self, sender: ActorAddress) -> None:
         """Pin the fetched blocks that have arrived. A source serves one fetch at a time, so the others only queue."""
-        fetches, saved_s = [fetch for fetch in self._fetches.values() if fetch.source == sender], 0.0
+        fetches = [fetch for fetch in self._fetches.values() if fetch.source == sender]
+        saved_s, received_count = 0.0, 0
         for fetch in fetches:
             for block in self._manager.pin_prefix(fetch.missing_keys, fetch.chain.request_id):
                 fetch.chain.blocks.append(block)
                 fetch.missing_keys.popleft()
                 saved_s += fetch.block_replay_s
+                received_count += 1
         max_lag_s = min(MAX_FETCH_LAG_S, sum(len(fetch.missing_keys) * fetch.block_replay_s for fetch in fetches))
         for fetch in fetches:
             fetch.progress_at = self._clock.now()
             fetch.replayed_at += saved_s
+            fetch.received_count += received_count
             # A replay can be faster only if it sends fewer bytes.
             is_slow = self._saved_share < 0 and fetch.progress_at - fetch.replayed_at > max_lag_s
             if is_slow or not fetch.missing_keys:
                 self._end_fetch(fetch)
             elif fetch.progress_at - fetch.reported_at >= PROGRESS_INTERVAL_S:
                 fetch.reported_at = fetch.progress_at
-                fetch.handle_progress()
+                fetch.handle_progress(fetch.estimate_remaining_time(fetches))
 
     def end_fetches(self, fetch_ids: list[int]) -> None:
         """The source has sent what it had of these fetches."""
@@ -168,7 +179,7 @@ class BlockFetcher:
             return
         chain, keys = fetch.chain, list(fetch.missing_keys)[: fetch.found_counts[source]]
         fetch.source, fetch.missing_keys, fetch.progress_at = source, deque(keys), self._clock.now()
-        fetch.replayed_at = fetch.progress_at
+        fetch.replayed_at = fetch.requested_at = fetch.progress_at
         previous_key = chain.last_key if chain.blocks else b""
         self._actor.send(
             source, FetchBlocks(fetch.fetch_id, chain.request_id, previous_key, keys, fetch.block_replay_s)
