@@ -8,7 +8,6 @@ from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_LAG_S
 from stagewire.pipeline.stage import SUCCESSOR_TIMEOUT_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import count_processed_positions, find_longest_gap, start_streams
 
 pytestmark = pytest.mark.extended
@@ -99,7 +98,6 @@ def test_drain_without_a_successor_does_not_wait_for_a_fetch(cluster):
     assert cluster.world.now - started_at < SUCCESSOR_TIMEOUT_S + 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a stage that cannot reach its standby has no KV copy")
 def test_stage_that_cannot_reach_its_standby_copies_to_its_successor():
     with SimulatedCluster(config=replace(CONFIG, cluster=SMALL_CONFIG.cluster)).start(pipeline_count=2) as cluster:
         stages = [cluster.find_holder(pipeline, 1) for pipeline in range(2)]
@@ -109,11 +107,9 @@ def test_stage_that_cannot_reach_its_standby_copies_to_its_successor():
         stages[pipeline].process.kill()
         cluster.start_stage(1, pipeline)
         cluster.verify_completion(120)
-        with expect_symptom():
-            assert find_longest_gap(cluster.clients) < REPLAY_TIME_S / 2
+        assert find_longest_gap(cluster.clients) < REPLAY_TIME_S / 2
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a drained stage exits during another pipeline's fetch")
 def test_drains_of_a_whole_pipeline_wait_for_the_fetch_of_a_later_one(monkeypatch):
     with SimulatedCluster(config=replace(CONFIG, cluster=SMALL_CONFIG.cluster)).start() as cluster:
         start_streams(cluster, 1, PROMPT_COUNT, MAX_TOKENS)
@@ -126,5 +122,4 @@ def test_drains_of_a_whole_pipeline_wait_for_the_fetch_of_a_later_one(monkeypatc
                 cluster.start_stage(stage_index, 1)
             cluster.wait_until(lambda: cluster.world.get_events("name_released"))
         cluster.verify_completion(120)
-        with expect_symptom():
-            assert find_longest_gap(cluster.clients) < REPLAY_TIME_S / 2
+        assert find_longest_gap(cluster.clients) < REPLAY_TIME_S / 2

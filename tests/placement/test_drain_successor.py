@@ -4,7 +4,6 @@ import pytest
 
 from stagewire.testing.simulation.links import LinkConditions
 from tests.placement.clusters import open_cluster, start_streams
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = pytest.mark.extended
 
@@ -13,7 +12,6 @@ def start_drain(stage):
     return stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a drain relies on a spare that it cannot reach")
 def test_drain_waits_for_requests_beside_a_pinned_spare_that_accepts_no_connection():
     with open_cluster() as cluster:
         cluster.start().network.add_conditions(LinkConditions(delay_s=0.02))
@@ -22,11 +20,9 @@ def test_drain_waits_for_requests_beside_a_pinned_spare_that_accepts_no_connecti
         cluster.network.add_conditions(LinkConditions(blocks_tcp=True), spare.host)
         (client,) = start_streams(cluster, 1)
         cluster.wait_until(start_drain(holder).done, 120)
-        with expect_symptom():
-            assert len(client.stream.token_indexes) == 400
+        assert len(client.stream.token_indexes) == 400
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a spare can drain after it has confirmed a drain")
 def test_stage_and_its_spare_do_not_both_drain_while_a_request_runs():
     with open_cluster() as cluster:
         cluster.start().network.add_conditions(LinkConditions(delay_s=0.15))
@@ -34,5 +30,4 @@ def test_stage_and_its_spare_do_not_both_drain_while_a_request_runs():
         cluster.world.run_for(10)
         start_streams(cluster, 1)
         cluster.wait_until(start_drain(holder).done)
-        with expect_symptom():
-            assert not cluster.world.run_until(start_drain(spare).done, 5)
+        assert not cluster.world.run_until(start_drain(spare).done, 5)

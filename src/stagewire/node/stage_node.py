@@ -55,6 +55,7 @@ class StageNode(Node):
         self.claimant.start()
 
     async def prepare_drain(self, report_delay: Callable[[str], None]) -> None:
+        await self.claimant.complete_succession(report_delay)
         self.claimant.begin_drain()
         await self.claimant.wait_until_dispensable(report_delay)
 
@@ -70,10 +71,10 @@ class StageNode(Node):
         def record_delay(reason: str) -> None:
             self.incomplete_drain_reason = reason
 
-        self.claimant.begin_drain()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                await self.claimant.wait_until_dispensable(record_delay)
+                await self.prepare_drain(record_delay)
                 self.incomplete_drain_reason = None
                 await self.stage.drain(self.claimant.release_name)
+        self.claimant.begin_drain()  # The timeout may have preceded it.
         self.claimant.release_name()

@@ -108,8 +108,9 @@ def compute_queue_offset(own_time_s: float, is_replay: bool, was_interrupted: bo
     """Return what stage 0 adds to an input's deadline. A replay precedes every prompt that can still wait (S2).
 
     Long replays start first, because the short ones that remain can be spread evenly. One that is late in any case
-    overtakes none, and beyond `PROMISED_WAIT_S` it yields to the inputs that it would make late. One of the lowest class precedes only the prompts of that class. The prompts that a fault has
-    interrupted follow in the same order, unless one would fill the queue by itself.
+    overtakes none, and beyond `PROMISED_WAIT_S` it yields to the inputs that it would make late. One of the lowest
+    class precedes only the prompts of that class. The prompts that a fault has interrupted follow in the same order,
+    unless one would fill the queue by itself.
     """
     if not is_replay:
         is_longest_first = was_interrupted and priority is not Priority.BATCH and own_time_s < MAX_QUEUE_TIME_S
@@ -144,6 +145,7 @@ class RingReport(msgspec.Struct, array_like=True):
     stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Of the stages so far.
     kv_usage: KvUsage = KvUsage()  # Likewise.
     verifies_drafts: bool = True  # The model of each stage so far is a `DraftVerifier`.
+    unreachable_standby_ids: list[NodeId] = msgspec.field(default_factory=list)  # A stage cannot copy to these.
 
 
 class EndReason(enum.StrEnum):
@@ -365,6 +367,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     other_interactive_count: int = 0
     draft_counts: tuple[int, int] = (0, 0)  # The draft tokens that stage 0 has sent, and the accepted ones.
     unreachable_id: NodeId | None = None  # The member whose lost connection ended this epoch.
+    unreachable_standby_ids: list[NodeId] = msgspec.field(default_factory=list)  # As in `RingReport`.
 
     def count_other_sequences(self, min_priority: Priority) -> int:
         if min_priority is Priority.INTERACTIVE:

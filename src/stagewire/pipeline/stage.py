@@ -114,8 +114,8 @@ class StageActor(Actor):
     async def drain(self, release_name: Callable[[], None] = lambda: None) -> None:
         """Release the streams, then leave the pipeline and release the lease and the name.
 
-        If another node claims the name, answer fetches until the KV blocks that need a long replay have other copies.
-        Idle conversations are handed over meanwhile.
+        If another node claims the name or fetches from this one, stay until the KV blocks that need a long replay have
+        other copies. Idle conversations are handed over meanwhile.
         """
         await self.release_streams()
         name, link_s = self.participant.name, self._ring_links.get_activation_time()
@@ -126,7 +126,8 @@ class StageActor(Actor):
         self._table.conversations.start_handover()
         while name and self._estimate_replay(released_at - DRAIN_TIMEOUT_S, link_s) > messages.MAX_QUEUE_TIME_S:
             has_successor = self._context.registry.resolve_name(str(name)) not in (None, self.address)
-            if clock.now() - released_at > (DRAIN_TIMEOUT_S if has_successor else SUCCESSOR_TIMEOUT_S):
+            is_needed = has_successor or self._table.sender.has_fetches
+            if clock.now() - released_at > (DRAIN_TIMEOUT_S if is_needed else SUCCESSOR_TIMEOUT_S):
                 break
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
         while self._table.conversations.continue_handover() and clock.now() - released_at < DRAIN_TIMEOUT_S:

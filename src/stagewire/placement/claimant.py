@@ -6,7 +6,7 @@ from typing import Any, Protocol
 
 import msgspec
 
-from stagewire.actor import Actor, ActorAddress, ActorSystem
+from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError
 from stagewire.config import Config
 from stagewire.errors import UsageError
 from stagewire.membership.records import MemberRecord
@@ -20,7 +20,7 @@ from stagewire.placement.advertisement import (
     publish_advertisement,
     shorten_failure,
 )
-from stagewire.placement.drain import DrainGate
+from stagewire.placement.drain import CALL_TIMEOUT_S, POLL_INTERVAL_S, DrainGate
 from stagewire.placement.messages import CLAIMANT_ACTOR_ID, CurrentRecord, SpeedVerdict, Suggestion
 from stagewire.placement.peers import PeerDirectory
 from stagewire.registry import Registry
@@ -82,6 +82,7 @@ class Claimant(Actor):
         self._load_failure: str | None = None
         self._load_timeout: asyncio.Timeout | None = None  # Expiring it interrupts the load in progress.
         self._replacement_ids: set[NodeId] = set()  # The nodes that advertise this one as their `replaced_id`.
+        self._predecessor: tuple[StageName, NodeId] | None = None  # A draining holder that relies on this spare.
         self._release_task: asyncio.Task[None] | None = None
         self._handover_timer: Timer | None = None
         self._ejection_time_s = MIN_EJECTION_TIME_S
@@ -95,6 +96,16 @@ class Claimant(Actor):
         self._membership.subscribe(self._handle_member_change)
         self._stage.subscribe_failure(self._publish_failure)
         self.spawn_task(self._maintain_claim())
+
+    async def complete_succession(self, report_delay: Callable[[str], None]) -> None:
+        """Before `begin_drain`, take the name whose holder has begun to leave on this spare's confirmation."""
+        while self._predecessor and not self._claimed_name and self._advertisement.is_working:
+            name, holder_id = self._predecessor
+            holder = self._registry.resolve_name(str(name))
+            if name != self._advertisement.intended_name or (holder and holder.node_id != holder_id):
+                return
+            report_delay(f"the draining holder of {name} relies on this spare")
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     def begin_drain(self) -> None:
         """Keep the current name, and accept no other. The planner chooses a successor."""
@@ -147,6 +158,15 @@ class Claimant(Actor):
 
     async def handle_call(self, sender: ActorAddress, message: CurrentRecord) -> CurrentRecord:
         self._membership.merge_records([message.record])
+        if message.relayed_to is not None:
+            address = ActorAddress(message.relayed_to, CLAIMANT_ACTOR_ID)
+            try:
+                return await self.call(address, CurrentRecord(message.record), CurrentRecord, CALL_TIMEOUT_S)
+            except CallError:
+                return CurrentRecord(self._membership.local_record, is_relay_failed=True)
+        name = self._advertisement.intended_name
+        if name and not self._claimed_name and any(claim.name == str(name) for claim in message.record.claims):
+            self._predecessor = name, message.record.node_id
         return CurrentRecord(self._membership.local_record)
 
     def _can_accept(self, suggestion: Suggestion) -> bool:
@@ -251,7 +271,7 @@ class Claimant(Actor):
 
     def _claim_name(self, name: StageName) -> None:
         if not self._detect_model_conflict(name) and self._registry.claim_name(str(name), STAGE_ACTOR_ID):
-            self._claimed_name = name
+            self._claimed_name, self._predecessor = name, None
             if self._ejection_timer is not None:  # Traffic now decides when the verdict ends.
                 self._ejection_timer.cancel()
             self._set_target(None)

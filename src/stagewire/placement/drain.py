@@ -42,6 +42,7 @@ class DrainGate:
         self._fingerprint = fingerprint
         self._is_dispensable = False
         self._started_at = math.inf
+        self._unreachable_ids: set[NodeId] = set()  # Successors to which the pipeline's members cannot connect.
         self._request_seen_at: float | None = None
         self._busy_entry_ids: set[NodeId] = set()  # Their last reply counted a request.
         self._seen_entry_ids: set[NodeId] = set()
@@ -63,7 +64,7 @@ class DrainGate:
             return None
         entries = peers.list_entries()
         is_planning = clock.now() - self._started_at < PLANNING_TIMEOUT_S and peers.has_spare(name)
-        if entries and (is_planning or peers.list_successors(name)):
+        if entries and (is_planning or peers.list_successors(name).keys() - self._unreachable_ids):
             return "its successor has not loaded yet"
         # A model stays open for `DRAIN_TIMEOUT_S` if it is the cluster's only one, or has another pipeline that is
         # whole but not ready, so that a restart with SIGTERM refuses no prompt.
@@ -109,7 +110,8 @@ class DrainGate:
 
     async def _confirm_successor(self, name: StageName) -> bool:
         for node_id in self._peers.list_loaded_successors(name):
-            if await self._refresh_record(node_id) and node_id in self._peers.list_loaded_successors(name):
+            is_informed = await self._refresh_record(node_id, self._peers.find_neighbor(name))
+            if is_informed and node_id in self._peers.list_loaded_successors(name):
                 return True
         return False
 
@@ -137,17 +139,30 @@ class DrainGate:
                 return self._actor.system.environment.random.choice(ready)
         return None
 
-    async def _refresh_record(self, node_id: NodeId) -> bool:
-        """Exchange records with the stage node, and return whether that, or else gossip, has informed both."""
-        membership, address = self._actor.system.membership, ActorAddress(node_id, CLAIMANT_ACTOR_ID)
-        try:
-            reply = await self._actor.call(
-                address, CurrentRecord(membership.local_record), CurrentRecord, CALL_TIMEOUT_S
+    async def _refresh_record(self, node_id: NodeId, relay_id: NodeId | None = None) -> bool:
+        """Exchange records with the stage node, and return whether that, or else gossip, has informed both.
+
+        `relay_id` repeats a failed call. If that fails too, the node could not serve beside it, and does not count.
+        """
+        membership = self._actor.system.membership
+        reply = await self._call_claimant(node_id, CurrentRecord(membership.local_record), CALL_TIMEOUT_S)
+        if reply is None and relay_id is not None:
+            reply = await self._call_claimant(
+                relay_id, CurrentRecord(membership.local_record, node_id), 2 * CALL_TIMEOUT_S
             )
-        except CallError:
+        if reply is not None and reply.is_relay_failed:
+            self._unreachable_ids.add(node_id)
+            return False
+        if reply is None or reply.record.node_id != node_id:  # An older release does not relay.
             return membership.environment.clock.now() - self._started_at >= GOSSIP_TIME_S
         membership.merge_records([reply.record])
         return True
+
+    async def _call_claimant(self, node_id: NodeId, request: CurrentRecord, timeout_s: float) -> CurrentRecord | None:
+        try:
+            return await self._actor.call(ActorAddress(node_id, CLAIMANT_ACTOR_ID), request, CurrentRecord, timeout_s)
+        except CallError:
+            return None
 
     async def _count_requests(self, entry_id: NodeId, request: RetireModel) -> RequestCount:
         """The count is -1 if the entry node answers no direct and no relayed call."""

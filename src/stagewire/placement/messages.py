@@ -77,6 +77,10 @@ class CurrentRecord(Message, tag="current_record"):
     """A draining node's call to a claimant, and the reply. Each has its sender's own record."""
 
     record: MemberRecord
+    relayed_to: NodeId | None = (
+        None  # The callee passes the call on to this node, and returns its reply if it gets one.
+    )
+    is_relay_failed: bool = False  # In the reply.
 
 
 class ListReadyPipelines(Message, tag="list_ready_pipelines"):

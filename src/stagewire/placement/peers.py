@@ -32,9 +32,16 @@ class PeerDirectory:
         digests = [self._model_digest, *(other.model_digest for other in others if other)]
         return max(digests, key=digests.count)
 
-    def list_successors(self, name: StageName) -> list[Advertisement]:
+    def list_successors(self, name: StageName) -> dict[NodeId, Advertisement]:
         """Return the nodes that claim `name` when it is vacant, and those that will once they have moved and loaded."""
-        return [peer for peer, _ in self._iterate_stages() if peer.intended_name == name]
+        stages = _list_stages(self._membership, self._model_digest)
+        return {node_id: peer for node_id, (peer, _) in stages.items() if peer.intended_name == name}
+
+    def find_neighbor(self, name: StageName) -> NodeId | None:
+        """Return the holder of the stage before `name` in the ring, which must connect to a successor of `name`."""
+        previous = StageName(name.pipeline, (name.stage - 1) % self._stage_count)
+        holder = self._registry.resolve_name(str(previous)) if previous != name else None
+        return holder.node_id if holder else None
 
     def list_loaded_successors(self, name: StageName) -> dict[NodeId, Advertisement]:
         """Return the nodes that would claim `name` at once if it were vacant."""

@@ -115,6 +115,9 @@ class PipelineView:
     def accepts(self, sampling_fields: frozenset[str]) -> bool:
         return self.is_ready and sampling_fields <= self.wiring.sampling_fields and not self.status.is_draining
 
+    def can_copy_to(self, other: "PipelineView") -> bool:
+        return not any(node_id in other.location for node_id in self.status.unreachable_standby_ids)
+
     def get_stream_limit(self, config: EntryConfig) -> int:
         """Return the number of streams at which the token time reaches the longest acceptable one."""
         if self._has_new_cost:
@@ -160,7 +163,9 @@ class PipelineView:
         finished_count = 0 if is_new else max(0, status.finished_count - self.status.finished_count)
         self.index.record_status(self, self.wiring.fingerprint, finished_count, now)
         old, self.status, self.received_at = self.status, status, now
-        if (old.epoch, old.is_ready, old.is_draining) != (status.epoch, status.is_ready, status.is_draining):
+        if (old.epoch, old.is_ready, old.is_draining) != (status.epoch, status.is_ready, status.is_draining) or (
+            old.unreachable_standby_ids != status.unreachable_standby_ids
+        ):
             self.index.record_state_change()
         self.backlog_count = sum(prefill.position_count for prefill in status.prefills)
         self.status_received.set()

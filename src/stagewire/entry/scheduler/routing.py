@@ -91,8 +91,10 @@ def estimate_next_token(
         else:
             imposed_s += own_s
             if prefill.is_replay and stream.is_reserving and prefill.priority is not Priority.BATCH:
-                slack_s = min(slack_s, -finish_s)
-            elif prefill.is_replay or not stream.is_replay:  # A replay delays the prompts of whichever pipeline runs it.
+                slack_s = min(slack_s, -finish_s)  # A late replay yields only to requests that cannot be refused.
+            elif (
+                prefill.is_replay or not stream.is_replay
+            ):  # A replay delays the prompts of whichever pipeline runs it.
                 allowed_s = compute_allowed_wait(prefill.total_count * position_time_s)
                 slack_s = min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
     # The last chunk of a long input, or all of a short one, passes the stages one after another.

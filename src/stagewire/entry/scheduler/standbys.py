@@ -32,6 +32,7 @@ def list_valid_standbys(attempt: Attempt, now: float) -> list[PipelineView]:
         for view, location in standbys.items()
         if location == view.location
         and view.accepts(frozenset())
+        and attempt.view.can_copy_to(view)
         and not (view.is_unresponsive and now - view.progress_at > MAX_STANDBY_SILENCE * view.get_silence_timeout(now))
     ]
 
@@ -131,6 +132,7 @@ def _is_large(stream: Stream, primary: PipelineView) -> bool:
 def _get_choices(stream: Stream, primary: PipelineView) -> _Choices:
     def compute_choices() -> _Choices:
         views = [view for view in pool.views if view is not primary and view.accepts(stream.sampling_fields)]
+        views = list(filter(primary.can_copy_to, views))
         near = [view for view in views if view.wiring.site == primary.wiring.site]
         remote = [view for view in views if view.wiring.site != primary.wiring.site]
         local = [view for view in remote if view.wiring.site == pool.node.site]

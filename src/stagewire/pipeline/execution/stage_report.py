@@ -40,6 +40,7 @@ class StageReporter:
             report.sampling_fields = [name for name in report.sampling_fields if name in self.sampling_fields]
         if request_ids := table.copies.list_uncopied_requests() + table.conversations.list_uncopied_requests():
             report.uncopied_request_ids = list(dict.fromkeys(report.uncopied_request_ids + request_ids))
+        report.unreachable_standby_ids += table.copies.list_unreachable_targets()
 
     def _get_pass_cost(self) -> PassCost:
         cost, sequences = self.worker.cost, self.worker.sequences.values()

@@ -46,7 +46,9 @@ class HeadAttempt:
     is_held: bool = False  # That token waits for credit.
     started_at: float = 0.0  # When it got its KV capacity.
     fetched_at: float = -math.inf  # When a stage last reported that its fetch advances.
-    fetch_times: dict[ActorAddress, float] = field(default_factory=dict)  # The seconds left, of each stage that fetches.
+    fetch_times: dict[ActorAddress, float] = field(
+        default_factory=dict
+    )  # The seconds left, of each stage that fetches.
     setup_s: float = 0.0  # For its own fetch and input.
     first_token_at: float = math.inf
     token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That it has produced.

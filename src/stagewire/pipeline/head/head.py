@@ -137,6 +137,7 @@ class PipelineHead:
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
         status.failures, status.blocked_link = report.failures, report.blocked_link
         status.uncopied_request_ids, status.kv_usage = report.uncopied_request_ids, report.kv_usage
+        status.unreachable_standby_ids = report.unreachable_standby_ids
         status.stage_speeds = report.stage_speeds if len(report.stage_speeds) == len(wiring.members) else []
         is_working = report.are_links_verified and not report.failures and report.blocked_link is None
         if is_working and heartbeat.lease_count == len(wiring.members):

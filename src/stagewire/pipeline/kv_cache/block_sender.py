@@ -85,6 +85,10 @@ class BlockSender:
     def copied_bytes(self) -> int:
         return self.sent_bytes[TransferKind.STANDBY_COPY]
 
+    @property
+    def has_fetches(self) -> bool:
+        return any(transfer.fetch for transfers in self._pending.values() for transfer in transfers)
+
     def schedule_transfer(self, transfer: Transfer) -> None:
         self._pending[transfer.target][transfer] = None
         max_count = max(1, EFFICIENT_FRAME_BYTES // self._block_bytes) if transfer.is_deferrable else 1

@@ -14,6 +14,7 @@ from stagewire.transport.interface import NodeId
 
 MAX_TRAILING_BLOCKS = 2  # A copy that lacks no more than these counts as complete.
 RETRY_DELAY_S = 0.2
+RECONNECT_TIMEOUT_S = 4.0  # After a loss. It covers a handshake and a question over two relayed links.
 RELEASE_DELAY_S = 1.0  # Until the entry node knows that the copies are complete, it recovers from the former ones.
 
 
@@ -33,6 +34,8 @@ class StandbyCopies:
         self._copies: dict[BlockChain, _Copies] = {}
         self._unreleased: dict[BlockChain, float] = {}  # For how long the copies of each have been complete.
         self._is_release_scheduled = False
+        self._membership, self._clock = context.membership, context.environment.clock
+        self._lost_at: dict[NodeId, float] = {}  # Of the targets that have answered nothing since then.
 
     def add_chain(self, chain: BlockChain) -> None:
         self._copies[chain] = _Copies()
@@ -84,11 +87,32 @@ class StandbyCopies:
         """Return the ids of the requests of which a standby lacks too many blocks for a short replay."""
         return [chain.request_id for chain, copies in self._copies.items() if not _is_complete(copies)]
 
+    def list_unreachable_targets(self) -> list[NodeId]:
+        """Return the present and former targets that are alive, but to which this stage cannot connect."""
+        lost_before = self._clock.now() - RECONNECT_TIMEOUT_S
+        return [node_id for node_id, lost_at in self._lost_at.items() if lost_at < lost_before]
+
     def handle_loss(self, address: ActorAddress) -> None:
+        node_id = address.node_id
+        if node_id not in self._lost_at and any(node_id in copies.transfers for copies in self._copies.values()):
+            self._lost_at[node_id] = self._clock.now()
+            self._actor.call_later(RETRY_DELAY_S, self._probe_target, address)
         for chain, copies in self._copies.items():
             if copies.transfers.get(address.node_id) is not None:
                 copies.transfers[address.node_id] = None
                 self._actor.call_later(RETRY_DELAY_S, self._query_target, chain, address.node_id)
+
+    def _probe_target(self, address: ActorAddress) -> None:
+        def handle_count(_: int) -> None:
+            if address.node_id in self._finder.clock_offsets:  # A loss also yields a count.
+                del self._lost_at[address.node_id]
+            else:
+                self._actor.call_later(RECONNECT_TIMEOUT_S / 2, self._probe_target, address)
+
+        if (record := self._membership.get_member(address.node_id)) and record.is_live:
+            self._finder.find_blocks(address, "", [], handle_count)
+        else:
+            del self._lost_at[address.node_id]
 
     def _query_target(self, chain: BlockChain, target: NodeId) -> None:
         copies = self._copies.get(chain)
