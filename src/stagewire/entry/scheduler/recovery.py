@@ -17,7 +17,7 @@ from stagewire.entry.scheduler.routing import (
 )
 from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.messages import MAX_STALL_FACTOR, MAX_TOKEN_WAIT_S
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_STALL_FACTOR, MAX_TOKEN_WAIT_S
 
 
 class Action(enum.Enum):
@@ -179,7 +179,8 @@ def _get_median(peers: list[PipelineView]) -> PipelineView:
 def _decide_move(attempt: Attempt, peers: list[PipelineView], neighbors: list[Attempt], now: float) -> Decision | None:
     """The attempt is compared with the median of `peers`, because the fastest of many would be an outlier.
 
-    The evidence for a move grows with the median's ring time, and doubles with each move of the request (S8).
+    The evidence for a move grows with the median's ring time, and doubles with each move of the request (S8). An
+    input has a deadline, so for it only the waits at busy stages count, and distance does not.
     """
     stream, is_draining = attempt.stream, attempt.view.status.is_draining
     median = _get_median(peers)
@@ -193,7 +194,8 @@ def _decide_move(attempt: Attempt, peers: list[PipelineView], neighbors: list[At
     )
     if stream.is_reserving or not (is_draining or is_crowded or _is_too_slow(attempt, median, now)):
         return Decision(Action.STAY)
-    evidence_s = settings.MIN_EVIDENCE_S + settings.EVIDENCE_RING_TIMES * median.status.ring_time_s
+    noise_s = median.status.ring_time_s - (0.0 if attempt.has_token else median.status.cost.min_ring_time_s)
+    evidence_s = settings.MIN_EVIDENCE_S + settings.EVIDENCE_RING_TIMES * noise_s
     if is_draining or is_crowded:
         evidence_s = 0.0 if is_draining else settings.URGENT_EVIDENCE_S
     if now - attempt.slow_since < evidence_s * 2**stream.move_count:
@@ -251,14 +253,16 @@ def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decis
     The gain must also exceed the error of its estimate, which grows with the input's length, and a lap of each
     pipeline: the move discards the chunks in flight, and the target's stages must open it first.
     """
-    stream, views = attempt.stream, attempt.stream.list_alternatives()
-    if attempt.is_fetching and not attempt.view.status.is_draining:  # A new fetch would wait for the same sources.
+    stream, views, is_draining = attempt.stream, attempt.stream.list_alternatives(), attempt.view.status.is_draining
+    if attempt.is_fetching and not is_draining:  # A new fetch would wait for the same sources.
         views = [other for other in views if stream.locations.get(other.location)]
     own = estimate_next_token(attempt.view, stream, now, attempt)
     remaining_s = own.total_s
     min_gain_s += settings.ESTIMATE_ERROR * own.total_s + attempt.view.status.ring_time_s
     for target, estimate, _ in rank_pipelines(stream, views, now) if remaining_s > min_gain_s else ():
         overtaken_wait_s = MAX_TOKEN_WAIT_S - estimate.slack_s  # The longest of the inputs that it would delay.
+        if is_draining and own.total_s < MAX_QUEUE_TIME_S and is_much_slower(estimate.total_s, own.total_s):
+            continue  # The drain waits for longer than that.
         wait_s = max(estimate.total_s + target.status.ring_time_s, overtaken_wait_s - (now - stream.waiting_since))
         if remaining_s - wait_s > min_gain_s:
             return Decision(Action.MOVE, target)
