@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from stagewire.config import ComputeConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SimulatedCluster
-from tests.support.conversations import CONFIG, PROMPT_COUNT, Conversation, limit_memory
+from tests.support.conversations import CONFIG, PROMPT_COUNT, Conversation, limit_memory, sum_statistic
 
 SAMPLING = SamplingParams(max_tokens=40, ignore_eos=True)
 
@@ -96,3 +96,20 @@ def test_waiting_subagents_survive_the_loss_of_their_pipeline():
         [pipeline] = {event["pipeline"] for event in cluster.world.get_events("attempt_started")}
         next(stage for stage in cluster.stages if stage.pipeline == pipeline).process.kill()
         verify_outputs(cluster, subagents)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(("pipeline_count", "prefix_s"), [(1, 8), (2, 8), (1, 16)])
+def test_subagents_wait_only_for_the_prefix_of_one_with_a_long_suffix(pipeline_count, prefix_s):
+    model = replace(CONFIG.model, max_context_tokens=3 * PROMPT_COUNT)
+    config = replace(CONFIG, model=model, compute=ComputeConfig(prefill_delay_ms=1000 * prefix_s / PROMPT_COUNT))
+    with SimulatedCluster(config=config).start(pipeline_count) as cluster:
+        first = cluster.submit_request([*range(PROMPT_COUNT), *[99] * (PROMPT_COUNT + 500)], SAMPLING, user="user")
+        cluster.world.run_for(0.3)
+        subagents = start_subagents(cluster, ("user",) * 6, 0.05)
+        verify_outputs(cluster, subagents)
+        cluster.verify_completion()
+        assert not any(client.error_codes for client in cluster.clients)
+        assert max(item.stream.token_times[0] for _, item in subagents) - first.stream.sent_at < 1.5 * prefix_s
+        max_count = (pipeline_count + 1.5) * PROMPT_COUNT  # An idle pipeline is as quick, so it may compute one too.
+        assert sum_statistic(cluster, "positions_processed_total") < model.stage_count * max_count

@@ -321,6 +321,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     priority: Priority = Priority.DEFAULT
     is_replay: bool = False
     fetch_s: float = 0.0  # That its slowest stage still needs to fetch blocks. 0 unless a stage has measured it.
+    deferred_count: int = 0  # Of `position_count`. They follow a prefix that others await, and are due later.
 
 
 class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):

@@ -9,7 +9,14 @@ from xxhash import xxh3_64_intdigest
 
 from stagewire.entry.scheduler.settings import MAX_PREFIX_COUNT
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.messages import REWRITTEN_BLOCKS, TOKEN_ID_BYTES, CachedPrefix, Location, RunningPrefix
+from stagewire.pipeline.messages import (
+    MIN_COSTLY_POSITIONS,
+    REWRITTEN_BLOCKS,
+    TOKEN_ID_BYTES,
+    CachedPrefix,
+    Location,
+    RunningPrefix,
+)
 
 MissCause = Literal["new", "no_namespace", "deleted", "not_stored", "expired", "evicted", "lost"]
 _BLOCK_BYTES = BLOCK_POSITIONS * TOKEN_ID_BYTES
@@ -41,10 +48,18 @@ def describe_prefix(cache_namespace: str, packed_prompt: bytes, lifetime_s: floa
 
 
 def describe_running_prefix(cache_namespace: str, packed_prompt: bytes) -> RunningPrefix:
-    """Its hashes omit the last 0, 1, 3, 7, ... blocks, so a match omits at most twice as many as differ."""
+    """Its hashes omit the last 0, 1, 3, 7, ... blocks, so a match omits at most twice as many as differ.
+
+    Further ones, at a constant ratio, find all but a fifth of a prefix that precedes a long suffix.
+    """
     hasher = _PrefixHasher(cache_namespace, packed_prompt)
-    counts = (hasher.block_count + 1 - 2**exponent for exponent in range(hasher.block_count.bit_length()))
-    return RunningPrefix(_hash_namespace(cache_namespace)[1], {count: hasher.hash_prefix(count) for count in counts})
+    counts = [hasher.block_count + 1 - 2**exponent for exponent in range(hasher.block_count.bit_length())]
+    count = MIN_COSTLY_POSITIONS // BLOCK_POSITIONS
+    while count < hasher.block_count:
+        counts.append(count)
+        count += count // 4
+    hashes = {count: hasher.hash_prefix(count) for count in sorted(counts, reverse=True)}
+    return RunningPrefix(_hash_namespace(cache_namespace)[1], hashes)
 
 
 def match_running_prefixes(

@@ -22,6 +22,7 @@ from stagewire.pipeline.messages import (
     MAX_STALL_FACTOR,
     MAX_TOKEN_WAIT_S,
     PROMISED_WAIT_S,
+    Prefill,
     compute_queue_offset,
 )
 from stagewire.pipeline.priority import Priority
@@ -85,7 +86,10 @@ def estimate_next_token(
     for prefill in sorted(status.prefills, key=attrgetter("due_in_s")):
         if attempt and prefill.attempt_id == attempt.running_id:
             continue
-        finish_s += prefill.position_count * position_time_s
+        finish_s += (prefill.position_count - prefill.deferred_count) * position_time_s
+        if prefill.deferred_count:
+            backlog_s = view.backlog_count * position_time_s
+            slack_s = min(slack_s, _get_remaining_wait(prefill, position_time_s) - backlog_s - own_s)
         if prefill.due_in_s <= due_in_s:
             queue_s = finish_s
         else:
@@ -95,8 +99,7 @@ def estimate_next_token(
             elif (
                 prefill.is_replay or not stream.is_replay
             ):  # A replay delays the prompts of whichever pipeline runs it.
-                allowed_s = compute_allowed_wait(prefill.total_count * position_time_s)
-                slack_s = min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
+                slack_s = min(slack_s, _get_remaining_wait(prefill, position_time_s) - finish_s - own_s)
     # The last chunk of a long input, or all of a short one, passes the stages one after another.
     last_count = min(own_count, BLOCK_POSITIONS)
     pass_s = cost.predict_round_trip(0, last_count) - last_count * position_time_s
@@ -122,6 +125,10 @@ def compute_allowed_wait(own_s: float) -> float:
     """An input that would be in time alone gives at most half of its margin to those that overtake it."""
     limit_s = (own_s + PROMISED_WAIT_S) / 2 if own_s < PROMISED_WAIT_S else math.inf
     return max(MAX_TOKEN_WAIT_S, min(MAX_STALL_FACTOR * own_s, limit_s))
+
+
+def _get_remaining_wait(prefill: Prefill, position_time_s: float) -> float:
+    return compute_allowed_wait(prefill.total_count * position_time_s) - prefill.waited_s
 
 
 def _estimate_restore(view: PipelineView, stream: Stream, stored_count: int, position_time_s: float) -> float:

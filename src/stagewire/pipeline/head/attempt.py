@@ -55,6 +55,7 @@ class HeadAttempt:
     logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.
     base: "HeadAttempt | None" = None  # Another attempt, whose first `shared_count` positions this one reuses.
     shared_count: int = 0
+    awaited_count: int = 0  # The longest prefix of it for which another attempt has waited.
 
     def set_base(self, base: "HeadAttempt | None", shared_count: int) -> None:
         """Until every stage has opened it, its deadline and its reported work assume that it starts after them."""
@@ -100,11 +101,19 @@ class HeadAttempt:
         return self.spec.input_count > self.spec.prompt_count
 
     def compute_deadline(self, position_time_s: float) -> float:
-        own_time_s = (self.spec.input_count - max(self.start_position, self._assumed_position)) * position_time_s
+        """A prefix that others await is queued as an input of its own, so that they do not wait for its suffix too."""
+        end_position = self.spec.input_count - self.deferred_count
+        own_time_s = max(0, end_position - max(self.start_position, self._assumed_position)) * position_time_s
         offset_s = compute_queue_offset(
             own_time_s, self.is_replay, self.request.deadline.was_interrupted, self.input_priority
         )
         return self.opened_at + self.request.deadline.remaining_s + offset_s
+
+    @property
+    def deferred_count(self) -> int:
+        """The positions after a prefix that others still await."""
+        is_awaited = max(self.processed_position, self._assumed_position) < self.awaited_count
+        return self.spec.input_count - self.awaited_count if is_awaited else 0
 
     @property
     def remaining_count(self) -> int:

@@ -134,6 +134,7 @@ class HeadAttemptTable:
                 attempt.priority,
                 attempt.is_replay,
                 max(attempt.fetch_times.values(), default=0.0),
+                attempt.deferred_count,
             )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token

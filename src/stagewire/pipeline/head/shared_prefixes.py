@@ -26,6 +26,8 @@ def find_base(attempt: HeadAttempt, others: Iterable[HeadAttempt]) -> None:
         candidates = [(item, count) for item, count in counts if count >= MIN_COSTLY_POSITIONS]
         best = max(candidates, key=lambda item: (_should_wait(attempt, *item), item[1]), default=(None, 0))
         attempt.set_base(*best)
+        if (base := attempt.base) and is_waiting_for_base(attempt):
+            base.awaited_count = max(base.awaited_count, attempt.shared_count)
     else:
         attempt.set_base(None, 0)
 
@@ -60,11 +62,10 @@ def sum_blocks(attempts: Collection[HeadAttempt], count_blocks: Callable[[HeadAt
 
 
 def _should_wait(attempt: HeadAttempt, base: HeadAttempt, shared_count: int) -> bool:
-    """It waits if the shared positions are most of the work of `base`, and the deadline of `base` suits it too."""
+    """It waits until `base` has computed the shared positions, if the deadline of `base` suits it too."""
     if (base.priority, base.is_replay) < (attempt.priority, attempt.is_replay):
         return False
-    is_most = 2 * (shared_count - base.start_position) >= base.spec.input_count - base.start_position
-    return base.unopened_count != 0 or (is_most and base.processed_position < shared_count)
+    return base.unopened_count != 0 or base.processed_position < shared_count
 
 
 def _count_common_positions(attempt: HeadAttempt, other: HeadAttempt) -> int:
