@@ -123,14 +123,14 @@ at once: it cannot tell a restart from the removal of a cluster.
 - **Cost:** One more field in a message. For `retention_s + stall_timeout_s` after such stores died together, the last
   pipeline's drain needs a spare, even if they held no request, and SIGTERM takes 22 s. The command prints the remedies.
 
-## Open: the last pipeline's drains can end while a new pipeline fetches their KV blocks
+## The last pipeline's drains ended while a new pipeline fetched their KV blocks
 
 - **Found by:** An independent tester (a model).
 - **Symptom:** All stages were drained before their replacements started. In some runs, a 14,000-token stream paused for 44 to 51 s.
 - **Cause:** A drain can see the new pipeline before the streams have it as their standby, and then waits for no move. It serves
   fetches for only 2 s unless a node claims its own name.
-- **Fix:** None was tried. Starting the replacements first avoided it in 10 of 10 runs.
-- **Test:** `test_drains_of_a_whole_pipeline_wait_for_the_fetch_of_a_later_one` (`xfail`)
+- **Fix:** It also stays while a fetch is in progress, within the same 20 s.
+- **Test:** `test_drains_of_a_whole_pipeline_wait_for_the_fetch_of_a_later_one`
 
 ## `stagewire drain` with a name of several nodes drained a random one
 
@@ -165,13 +165,15 @@ never ended if one was blocked. A node that it cannot call now counts as informe
 **Cost.** Two round trips for each drain. Under constant load and with no spare, `drain` on the last pipeline
 [refuses new prompts](drain-bugs.md#the-drain-of-a-single-models-last-pipeline-never-ended-under-load), and SIGTERM takes 22 s. If stages of all pipelines drain at once, all may wait.
 
-## Open: the last pipeline's drain relies on a spare that accepts no connection
+## The last pipeline's drain relied on a spare that accepts no connection
 
 - **Found by:** An independent tester (a model).
 - **Symptom:** Beside a pinned spare behind a firewall, the drain exited with 0, and the running request failed.
 - **Cause:** After 5 s, a failed call counted as a confirmation, because gossip had spread the records.
 - **Tried:** Counting only a spare that answers. On real processes, the drain then did not end within 120 s, so that was undone.
-- **Test:** `test_drain_waits_for_requests_beside_a_pinned_spare_that_accepts_no_connection` (`xfail`)
+- **Fix:** The previous stage of the ring repeats the failed call, since it would have to connect to the spare anyway. If that fails too, the
+  spare is no longer awaited either, so the drain ends with the last request. A stage that reaches neither still relies on gossip.
+- **Test:** `test_drain_waits_for_requests_beside_a_pinned_spare_that_accepts_no_connection`
 
 ## The drain of a single model's last pipeline never ended under load
 
@@ -405,13 +407,14 @@ so does a planner that is late with a spare.
   prompts count against the node's budget. With 64 MiB of them waiting on real processes, larger uploads got 429 `body_budget_exceeded`
   at once, retries included, and a small retry got its answer.
 
-## Open: a stage of the last pipeline and its spare can both drain
+## A stage of the last pipeline and its spare both drained
 
 - **Found by:** An independent tester (a model).
 - **Symptom:** With 300 ms round trips, both drains exited with 0, and the running request ended with `stage_unavailable`.
 - **Cause:** For about one round trip, the spare has confirmed the first drain but holds no name, so nothing delays its own.
-- **Fix:** None was tried. The spare would have to treat a confirmed name as its own.
-- **Test:** `test_stage_and_its_spare_do_not_both_drain_while_a_request_runs` (`xfail`)
+- **Fix:** A spare that has confirmed a drain begins its own only once it holds the name, or another node does.
+- **Cost:** Its drain also waits for the first one's streams to move, even if other pipelines exist.
+- **Test:** `test_stage_and_its_spare_do_not_both_drain_while_a_request_runs`, and the test after it
 
 ## A stage's drain reported success after SIGTERM had ended it
 

@@ -309,14 +309,15 @@ prefixes at each change of the shortest setting. During an upgrade from 0.4.2, o
 - **Fix:** Each id includes the name of its header or field.
 - **Test:** `test_equal_ids_under_different_names_share_nothing`
 
-## Open: a stage that cannot reach its standby has no KV copy
+## A stage that could not reach its standby had no KV copy
 
 - **Found by:** An independent tester (a model).
 - **Symptom:** TCP was blocked between two pipelines. `status` was healthy, and one kill paused an 11,000-token stream for 53 s.
 - **Cause:** An entry node judges a standby only by its own view of that pipeline, so the stage never copies to its successor instead.
-- **Fix:** None was tried. A stage reports only that a copy is incomplete, as on a slow link, where a move would add work.
-  It would have to report unreachable targets.
-- **Test:** `test_stage_that_cannot_reach_its_standby_copies_to_its_successor` (`xfail`)
+- **Fix:** After the loss of a live target's connection, the stage probes it until it answers. From 4 s on, the pipeline's status names it, and
+  entry nodes choose other standbys, or the successors. An incomplete copy is still no reason, because on a slow link a move would add work.
+- **Rejected:** A further copy that the stage chooses itself. Every long replay would then have to search 16 stages for it.
+- **Test:** `test_stage_that_cannot_reach_its_standby_copies_to_its_successor`
 
 ## A `store: false` request that waited for 120 s replayed blocks that were in memory
 

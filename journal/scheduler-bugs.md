@@ -430,5 +430,46 @@ and admission. An incomplete or wrong stream fails the latter. Its `node_cpu_sha
 - **Not done:** Announcing a standby as incomplete for good. After the loss of its pipeline, a conversation would then have avoided its only copy.
 - **Wrong guess:** That a fetch has one connection's window. It is striped over the same connections as a prompt's chunks. At 31 MB/s, 900 MB take
   29 s anyway. Another long fetch may have shared the link during the 65 s, which was not verified.
-- **Open:** The turn that waited 69 s lost part of its pipeline, and the pipeline that it hedged to was replaying 98,000 tokens. It moved back after 3 s.
-  `Stream._add_location` counts a prompt's new location as complete while it still fetches, which makes such a return look free. Not reproduced.
+
+## A cached turn left the pipeline that had its only copy
+
+- **Found by:** The same run. A turn of 110,000 tokens lost part of its pipeline, hedged to one that was replaying 98,000 tokens, moved back
+  after 3 s, and waited 69 s.
+- **Test:** `tests/pipeline/test_remote_copy.py` scales that to 4,300 tokens, with a fetch between sites of 50 s and a prefill of 88 s.
+  A sweep of 16 such cases varied the kind and time of the loss, and the other site's load. The times are virtual.
+
+| Cause | Fix |
+|---|---|
+| Until every stage had opened it, stage 0 reported a cached prompt with its whole length and the deadline of such a prompt. A hedge waits seconds for a silent source, so it seemed to be queued behind everything, and moved. | A prompt counts on its stored positions, as a replay did. |
+| A prompt's new location counted as complete, so its fetch seemed to be over, and it never moved back. | A location of a long prefix is complete once the attempt has opened. Stages report the remaining time of a fetch, from its measured rate. |
+| A replay of 78 s preceded every prompt, also one of 0.8 s that could run nowhere else. | Beyond 30 s, a replay's deadline is 20 s before its end. Admission lets no new prompt overtake it. |
+| Admission took a missing confirmation of the prefix for an eviction, also if the pipeline had fallen silent. The turn was then routed as an uncached one. | A silent pipeline disproves nothing, and an unconfirmed prefix counts again after the admission. |
+
+Nine of the 16 cases waited over 50 s before. Two do now, without having been accepted: they arrive after the loss, and get 429 until the
+replay on the copy's pipeline is nearly over. The other 14 take at most 6.3 s.
+
+- **Wrong guess:** That the turn should wait for its own pipeline. The replacement has no blocks, so that is the same fetch.
+- **Not shown:** A variant whose links within a site were limited too stayed slow in 8 of 16 cases, against 13 before. There the simulator sends
+  a host's frames through one queue, so a copy between sites stalls the ring, which real links with separate limits did not do.
+
+## Inputs moved too often and too late on distant pipelines
+
+- **Found by:** `stagewire chaos --outbound-only-share 0.5 --relays 3 --faults relay`, with each decision logged. A lap takes 1 to 3 s there.
+- **Test:** `tests/entry/test_input_moves.py`
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Replays of 8 positions moved up to five times in 10 s. | A gain of 0.25 s sufficed, but a move discards a lap and opens for another. | The gain must also exceed a lap of each pipeline. |
+| Prompts waited 33 s beside a pipeline that was idle for 18 s. | The evidence and the least gain were ten laps. | For an input, only the part of a lap above the shortest one counts. |
+| A prompt that needed 3.7 s left a draining pipeline for a queue of 24 s. | A drain moved every input at once. | It stays if it needs under 10 s, and over twice as long elsewhere. |
+
+**Open:** `test_long_prompt_gets_its_first_token_in_time` takes 37 s with a silent loss, and has no move for balance. Its 7,500 positions need 23 s alone,
+because the ring's window is 768 positions (three quarters of a mailbox) and a lap takes 2.1 s. Detection takes 3.4 s after the last chunk, opening 5.5 s
+and refilling the ring 2 s. About 4 s of the opening are one stage's wait for the lost source, and without them it would still be late.
+
+## Subagents behind a prompt with a long suffix got 429
+
+- **Cause:** They waited only for a prompt that was mostly shared, because its deadline follows its whole length. Its announced hashes also omitted
+  up to twice the suffix, so entry nodes often saw no common prefix at all.
+- **Fix:** An awaited prefix is queued as an input of its own, and the status says how many positions follow it. Further hashes at a ratio of 5/4 find it.
+- **Test:** `test_subagents_wait_only_for_the_prefix_of_one_with_a_long_suffix`. With an idle second pipeline, some still compute the prefix there.

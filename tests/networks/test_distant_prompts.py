@@ -10,7 +10,7 @@ from tests.support.simulated_load import assert_no_failure, create_cluster, subm
 
 CONFIG = Config(model=ModelConfig(stage_count=6), compute=ComputeConfig(5, 0.12))
 LATE_MOVE = pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a move over long relayed links takes more time than admission leaves"
+    strict=True, raises=KnownBugError, reason="the prefill takes 23 s, and a failover over relayed links takes 13 s"
 )
 
 

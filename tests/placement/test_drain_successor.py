@@ -31,3 +31,16 @@ def test_stage_and_its_spare_do_not_both_drain_while_a_request_runs():
         start_streams(cluster, 1)
         cluster.wait_until(start_drain(holder).done)
         assert not cluster.world.run_until(start_drain(spare).done, 5)
+
+
+def test_spare_that_is_drained_after_its_confirmation_serves_the_requests_first():
+    with open_cluster() as cluster:
+        cluster.start().network.add_conditions(LinkConditions(delay_s=0.15))
+        holder, spare = cluster.find_holder(0, 1), cluster.start_stage(1, 0)
+        cluster.world.run_for(10)
+        start_streams(cluster, 1)
+        cluster.wait_until(start_drain(holder).done)
+        for stage in (holder, spare):
+            stage.drain(is_command=True)
+        cluster.verify_completion(400)
+        cluster.wait_until(lambda: not (holder.process.is_alive or spare.process.is_alive))
