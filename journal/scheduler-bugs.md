@@ -449,8 +449,8 @@ Nine of the 16 cases waited over 50 s before. Two do now, without having been ac
 replay on the copy's pipeline is nearly over. The other 14 take at most 6.3 s.
 
 - **Wrong guess:** That the turn should wait for its own pipeline. The replacement has no blocks, so that is the same fetch.
-- **Not shown:** A variant whose links within a site were limited too stayed slow in 8 of 16 cases, against 13 before. There the simulator sends
-  a host's frames through one queue, so a copy between sites stalls the ring, which real links with separate limits did not do.
+- **Not shown:** A variant whose links within a site were limited too exceeded 30 s in 8 of 16 cases with the first three fixes, against 12 before.
+  The simulator sends a host's frames through one queue, so there a copy between sites stalls the ring and causes hedges. That was not pursued.
 
 ## Inputs moved too often and too late on distant pipelines
 
