@@ -162,3 +162,21 @@ def test_cancel_stops_its_stream_before_it_waits_for_another_group_of_the_key():
         entry.process.spawn(entry.node.service.cancel_request(state.record.request_id, PRINCIPAL))
         cluster.wait_until(lambda: state.outcome, 0.5)
         assert state.outcome.status == "cancelled"
+
+
+@pytest.mark.extended
+def test_nodes_that_followed_for_a_cut_off_driver_stop_reading_its_request_after_the_heal():
+    with EntryCluster().start(entry_count=9) as cluster:
+        cluster.create_groups(cluster.entries[0], ["request"])
+        log = cluster.entries[0].node.service.log
+        addresses = [peer.address for peer in log.list_members("request")]
+        others = [entry for entry in cluster.entries if entry.process.address not in addresses]
+        state = cluster.accept_request(others[0], "request", max_tokens=4000)
+        state.subscribe(lambda: None)
+        cluster.network.partition(list_hosts(others), [each.host for each in cluster.entries if each not in others])
+        cluster.world.run_for(5)
+        followers = others[1].node.service.actor.follower_table.followers
+        assert followers
+        cluster.network.heal()
+        cluster.wait_until(lambda: log.stores.get_peer(others[0].node.service.log.store_id))
+        cluster.wait_until(lambda: not followers, 5)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.ids import SHARD_COUNT
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.request_log import LogCluster, generate_keys
@@ -76,3 +77,20 @@ def test_new_store_is_unhealthy_until_the_last_group_has_added_it():
         new = cluster.start_node()
         cluster.wait_until(lambda: new.is_started and new.log.check_health() is None, 120)
         assert all(view.get_member(new.log.store_id) for view in new.log.context.views.active_views.values())
+
+
+def test_read_is_not_repeated_while_the_majority_is_silent(monkeypatch):
+    with LogCluster().start() as cluster:
+        node, operations = cluster.nodes[0], []
+        request, rows = node.create_request("key"), node.log.context.rows
+        cluster.isolate_nodes(node)
+        cluster.wait_until(lambda: not node.log.stores.responsive_peers)
+
+        def record_operations(batch, run_operations=rows.run_operations):
+            operations.extend(batch)
+            return run_operations(batch)
+
+        monkeypatch.setattr(rows, "run_operations", record_operations)
+        with pytest.raises(UnavailableError):
+            node.read_request(request)
+        assert len(operations) == 1

@@ -25,7 +25,7 @@ RETRY_TIMEOUT_S = 4.0  # Plus the round trips of a view change.
 VIEW_CHANGE_ROUND_TRIPS = 10
 MIN_ATTEMPT_COUNT = 3  # A pause of this process ends only the attempt in which it occurs.
 MIN_BACKOFF_S = 0.005
-MAX_BACKOFF_S = 0.1
+MAX_BACKOFF_S = 0.5  # A new view ends the wait.
 
 T = TypeVar("T")
 
@@ -96,11 +96,12 @@ class Proposer:
 
     async def _retry(self, group_id: str, attempt: Callable[[View, int], Awaitable[Result]]) -> Result:
         context = self._context
-        started_at, counter, attempt_count = context.clock.now(), 1, 0
+        started_at, counter, attempt_count, attempted_view = context.clock.now(), 1, 0, None
         while (view := self._views.views[group_id]).members:
+            may_succeed = view is not attempted_view or context.groups.has_majority(view)
             conflict_s, attempted_view = 0.0, view
             try:
-                if not self._views.list_rival_views(group_id):
+                if may_succeed and not self._views.list_rival_views(group_id):
                     return await attempt(view, counter)
             except QuorumError as error:
                 counter = max(counter, error.ballot_counter + 1)

@@ -248,6 +248,10 @@ class RequestLog:
         """Estimate, without a message, whether the request's group can answer."""
         return (view := self._find_view(request_id)) is not None and self._groups.has_majority(view)
 
+    def can_read_request(self, request_id: str) -> bool:
+        """As `has_majority`, except that one member of a view of two can answer for an ended request."""
+        return self.has_majority(request_id) or self.count_members(request_id) == 2
+
     def check_health(self) -> str | None:
         """Return `insufficient_entry_nodes` or `entry_node_syncing` if this node should receive no prompts."""
         if len(self.stores.list_writable_stores()) < MIN_STORE_COUNT:

@@ -213,16 +213,16 @@ class RequestActor(Actor):
             return
         now, unfinished_ids = self.context.get_running_time(), self.log.unfinished_ids
         self.follower_table.advance_timers(elapsed_s, self.driver_table.list_advancing_models())
-        for follower in self._followers.values():
+        for follower in list(self._followers.values()):
             # Without an unfinished row here, its driver has probably missed the outcome.
             lacks_row = follower.request_id not in unfinished_ids and now - follower.created_at > HEARTBEAT_INTERVAL_S
-            if now >= follower.check_at and (lacks_row or self._can_recover(follower, now)):
+            if now < follower.check_at or not (lacks_row or follower.has_mismatch or self._is_orphan(follower, now)):
+                continue
+            if self.log.can_read_request(follower.request_id):  # On a partition's smaller side, most reads would fail.
                 follower.check_at = math.inf
                 self.spawn_task(self._check_follower(follower))
-
-    def _can_recover(self, follower: Follower, now: float) -> bool:
-        """On the smaller side of a partition nearly every request is an orphan, and each read of one would fail."""
-        return (follower.has_mismatch or self._is_orphan(follower, now)) and self.log.has_majority(follower.request_id)
+            elif lacks_row and self.follower_table.is_obsolete(follower):
+                del self._followers[follower.request_id]
 
     def _is_orphan(self, follower: Follower, now: float) -> bool:
         return follower.request_id not in self._drivers and self.follower_table.is_orphan(follower, now)
@@ -240,6 +240,8 @@ class RequestActor(Actor):
             if stored is not None and stored.status != "running":
                 self._forward_outcome(follower, stored)
             is_needed = stored is not None and stored.status == "running"
+            if self.context.node_id not in self.context.list_members(request_id):  # The members now serve the request.
+                is_needed &= any(report.is_live for report in self.follower_table.list_reports(follower))
         if request_id not in self.log.unfinished_ids:  # Then it only serves the drivers that send to it.
             is_needed = is_needed and not self.follower_table.is_obsolete(follower)
         if not is_needed and self._followers.get(request_id) is follower:
