@@ -105,6 +105,14 @@ class EntryService:
                 if is_idempotent and (state := await self._resumer.resume_accepted(record, resume)):
                     return state
             raise
+        try:
+            if location.unread_ids and (
+                state := await self._resumer.resume_accepted(record, resume, location.unread_ids)
+            ):
+                return state
+        except UnavailableError as error:
+            error.may_exist = True
+            raise
         if (stored := self._table.observe_request(location.existing)) is None:
             try:
                 stored = await self._accept_request(record, location, is_idempotent, check_quota)

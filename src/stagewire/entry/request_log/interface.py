@@ -69,6 +69,7 @@ class Location:
     request_id: str
     existing: StoredRequest | None = None  # It may be a tombstone.
     may_exist: bool = False  # A group that did not answer, or that has lost rows, may have accepted the key.
+    unread_ids: list[str] = field(default_factory=list)  # As in `KeyLookup`.
     # The remaining fields are for the log.
     group_id: str = ""
     owned_ballot: OwnedBallot | None = None
@@ -78,6 +79,7 @@ class Location:
 class KeyLookup:
     requests: list[StoredRequest] = field(default_factory=list)  # One for each group: deleted, then preferred first.
     error_message: str | None = None  # Why another group of the shard may have one too, with the remedy.
+    unread_ids: list[str] = field(default_factory=list)  # The key's id in each group that gave no answer.
 
 
 class RowChange(NamedTuple):

@@ -58,6 +58,7 @@ class Locator:
                 return await self.read_request(key, view.group_id)
             except UnavailableError as error:
                 lookup.error_message = error.message
+                lookup.unread_ids.append(format_request_id(key, view.group_id))
                 return None
 
         while views := [
@@ -97,7 +98,9 @@ class Locator:
         if requests := [*filter(None, [decode_result(result, key, group_id)]), *lookup.requests]:
             request = max(requests, key=lambda each: each.is_deleted)
             return Location(request.request_id, request)
-        location = Location(format_request_id(key, group_id), None, True, group_id, result.owned_ballot)
+        location = Location(
+            format_request_id(key, group_id), None, True, lookup.unread_ids, group_id, result.owned_ballot
+        )
         with suppress(UnavailableError):
             self.check_absence(group_id)
             location.may_exist = lookup.error_message is not None

@@ -79,6 +79,12 @@ class ProgressQuery:
                 async with asyncio.timeout(min(self._deadline, deadline) - self._context.clock.now()):
                     await self._is_complete.wait()
 
+    def find_acceptance(self) -> tuple[str, tuple[str, ...]] | None:
+        """Return the request's digest, which may be empty, and its stores, if a driver has reported its acceptance."""
+        digest = max((tokens.digest for tokens in self._tokens.values()), default="")
+        stores = (report.driver.recorded_on for _, reply in self._replies for report in reply.reports or ())
+        return (digest, recorded_on) if (recorded_on := max(stores, default=())) else None
+
     def merge_replies(self, digest: str, client_tokens: ClientTokens | None = None) -> KnownProgress:
         """Use the replies so far, and only the tokens of the record with `digest`."""
         now = self._context.clock.now()

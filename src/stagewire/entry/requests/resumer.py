@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -75,15 +76,23 @@ class Resumer:
                 request_id, stored or await self._table.read_request(request_id), query, resume
             )
 
-    async def resume_accepted(self, record: RequestRecord, resume: Resume) -> RequestState | None:
-        """Continue an idempotent retry without a majority, if this node has seen that its key was accepted.
+    async def resume_accepted(
+        self, record: RequestRecord, resume: Resume, unread_ids: Iterable[str] = ()
+    ) -> RequestState | None:
+        """Continue an idempotent retry without a majority, if this node or a member of `unread_ids` saw its acceptance.
 
         `record.request_id` is the key. A client that got no response, as in a non-streaming call, has no digest.
         The response to a background request is its status, which only a majority knows.
         """
-        if record.is_background or (acceptance := self._find_acceptance(record.request_id)) is None:
+        acceptance = self._find_acceptance(record.request_id)
+        for request_id in unread_ids:
+            acceptance = acceptance or await self._query_acceptance(request_id)
+        if acceptance is None:
             return None
         request_id, digest, recorded_on = acceptance
+        if record.is_background:
+            message = f"request {request_id!r} has this key, and its group has no majority; use another entry node"
+            raise UnavailableError("insufficient_entry_nodes", message)
 
         async def rebuild_record() -> RequestRecord:
             return replace(record, request_id=request_id)
@@ -93,6 +102,17 @@ class Resumer:
         )
         state.recorded_on = state.recorded_on or list(recorded_on)
         return state
+
+    async def _query_acceptance(self, request_id: str) -> tuple[str, str, tuple[str, ...]] | None:
+        """As `_find_acceptance`, on the members that answer. One drops its follower only after it has the outcome."""
+        with self._actor.queries.start_query(request_id) as query:
+            await query.wait_for_replies()
+            if acceptance := query.find_acceptance():
+                return request_id, *acceptance
+        if (stored := await self._log.read_ended_copy(request_id)) is None:
+            return None
+        record = load_record(check_stored(request_id, stored).content.record)
+        return stored.request_id, record.compute_digest(), stored.recorded_on
 
     def _find_acceptance(self, key: str) -> tuple[str, str, tuple[str, ...]] | None:
         """Return the id, digest and stores of an unfinished request. A row alone may belong to a failed write."""
