@@ -245,8 +245,7 @@ class ViewChanger:
                 each for each in registers if each.value and not 0 < each.value.expires_at_ms < successor.horizon_ms
             ]
             stage = StageRows(view.group_id, view.view_id, successor, registers)
-            if not await self._stage_without_copy(stage, votes.values()):
-                await self._copy_and_stage(view, stage, votes, incarnation)
+            await self._stage_successor(view, stage, votes, incarnation)
         await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor), members)
         timed_view = TimedView(successor, successor.floor_s)
         context.views.learn_views([timed_view])
@@ -322,23 +321,24 @@ class ViewChanger:
             has_single_copy=has_single_copy and len(members) == 1,
         )
 
-    async def _stage_without_copy(self, stage: StageRows, votes: Collection[VoteReply]) -> bool:
-        """Return whether all new members have performed `stage`, which needs the voters' rows from the advance copy."""
-        stage = replace(stage, required_digests=sorted({digest for vote in votes for digest in vote.digests}))
-        if len(peers := self._list_peers(stage.successor.members)) < len(stage.successor.members):
-            return False
-        return all(await asyncio.gather(*(self._transfer.stage_rows(peer, stage) for peer in peers)))
-
-    async def _copy_and_stage(
+    async def _stage_successor(
         self, view: View, stage: StageRows, votes: dict[StoreId, VoteReply], incarnation: int
     ) -> None:
-        """All rows pass through this store, so no other two stores need to reach each other."""
+        """Usually the new members have every voter's rows from the advance copy, which the digests prove.
+
+        Otherwise all rows pass through this store, so no other two stores need to reach each other.
+        """
         transfer, get_peer, mode = self._transfer, self._stores.get_peer, CopyMode.SEALED
+        if len(peers := self._list_peers(stage.successor.members)) < len(stage.successor.members):
+            raise QuorumError
+        digests = sorted({digest for vote in votes.values() for digest in vote.digests})
+        checked_stage = replace(stage, required_digests=digests)
+        if all(await asyncio.gather(*(transfer.stage_rows(peer, checked_stage) for peer in peers))):
+            return
         sources = [(peer, vote.incarnation) for store_id, vote in votes.items() if (peer := get_peer(store_id))]
-        peers = self._list_peers(stage.successor.members)
         if (
             len(sources) < len(votes)
-            or len(peers) < len(stage.successor.members)
+            or len(self._list_peers(stage.successor.members)) < len(peers)
             or not all(await asyncio.gather(*(transfer.pull_rows(view, *source, mode) for source in sources)))
             or not all(
                 await asyncio.gather(*(transfer.push_rows(view, each, incarnation, mode, stage) for each in peers))
