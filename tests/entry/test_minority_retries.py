@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.errors import UnavailableError
 from tests.support.entry import EntryCluster, list_hosts
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
@@ -56,12 +56,12 @@ def test_retry_that_reaches_only_the_driver_continues_the_request(cluster):
     assert retry.record.request_id == first.record.request_id
 
 
-def test_retry_that_reaches_a_tombstone_is_not_found(cluster):
+def test_retry_that_reaches_a_tombstone_is_unavailable(cluster):
     members, others = split_entries(cluster)
     cluster.accept_request(members[0], "key", is_idempotent=True)
     cluster.delete_request(members[0], "key")
     cut_off_entries(cluster, members[1], others[0])
-    with pytest.raises(RequestNotFoundError):
+    with pytest.raises(UnavailableError, match="no majority"):
         cluster.accept_request(others[0], "key", is_idempotent=True)
 
 

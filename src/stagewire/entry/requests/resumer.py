@@ -91,8 +91,7 @@ class Resumer:
             return None
         request_id, digest, recorded_on = acceptance
         if record.is_background:
-            message = f"request {request_id!r} has this key, and its group has no majority; use another entry node"
-            raise UnavailableError("insufficient_entry_nodes", message)
+            raise _create_majority_error(request_id)
 
         async def rebuild_record() -> RequestRecord:
             return replace(record, request_id=request_id)
@@ -111,8 +110,9 @@ class Resumer:
                 return request_id, *acceptance
         if (stored := await self._log.read_ended_copy(request_id)) is None:
             return None
-        record = load_record(check_stored(request_id, stored).content.record)
-        return stored.request_id, record.compute_digest(), stored.recorded_on
+        if stored.status == "erased":  # A majority may still serve it, so 404 could be wrong.
+            raise _create_majority_error(request_id)
+        return stored.request_id, load_record(stored.content.record).compute_digest(), stored.recorded_on
 
     def _find_acceptance(self, key: str) -> tuple[str, str, tuple[str, ...]] | None:
         """Return the id, digest and stores of an unfinished request. A row alone may belong to a failed write."""
@@ -328,3 +328,8 @@ class Resumer:
         stored = await self._log.read_local_request(request_id)
         record = load_record(stored.content.record) if stored and stored.content.record else None
         return record if record and record.prompt_ids else None  # A proposed outcome has replaced the prompt.
+
+
+def _create_majority_error(request_id: str) -> UnavailableError:
+    message = f"the key belongs to request {request_id!r}, whose group has no majority here; use another entry node"
+    return UnavailableError("insufficient_entry_nodes", message)
