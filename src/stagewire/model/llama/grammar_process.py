@@ -13,7 +13,6 @@ from stagewire.model.chat import InputError, InputName, Prompt, TrialAbortedErro
 from stagewire.model.fork_server import MAX_CPU_TIME_S, MAX_MEMORY_MIB, ForkServer, JobAbortedError, serve_jobs
 from stagewire.model.llama.grammar import GrammarBuilder, GrammarSource, check_schema_sizes
 from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
-from stagewire.model.llama.number_scaling import requires_scaling_check
 
 _CACHED_GRAMMAR_COUNT = 32  # An agent sends the same tools with each request.
 _RECURSION_LIMIT = 5_000  # `SchemaCompiler` uses up to 8 frames for each level of a schema.
@@ -39,8 +38,7 @@ class GrammarCompiler:
             raise InputError(source.input_name, "the model's tokenizer is neither byte-level nor has a byte fallback")
         check_schema_sizes(source)
         job = msgspec.json.encode(source)
-        schemas = [tool.parameters for tool in source.choice.tools]
-        if requires_scaling_check([source.schema.document, *schemas] if source.schema else schemas):
+        if b'"multipleOf":' in job:
             prompt = msgspec.structs.replace(prompt, scaling_token_id=self._scaling_token_id)
         with self._lock:
             if job not in self._grammars:

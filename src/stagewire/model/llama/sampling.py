@@ -138,9 +138,9 @@ class TokenSampler:
         is_allowed = unpack_mask(mask, len(logits))
         if sampling.end_token_ids:
             is_allowed[list(sampling.end_token_ids)] = is_allowed[tokenizer.eos_token]
-        exclude_further_digits(tokenizer, state, logits, is_allowed)
         if sampling.scaling_token_id is not None and would_scale_number(tokenizer, state, logits, is_allowed):
             return False
+        exclude_further_digits(tokenizer, state, logits, is_allowed)
         np.putmask(logits, is_allowed == 0, -np.inf)
         return True
 
