@@ -259,8 +259,29 @@ Each section describes the code at the time of its fix. The [known issues](../do
 - **Fix:** If the likeliest token is a masked point or line break, and the number may end, the sampler ends it.
 - **Test:** `test_digit_does_not_replace_the_masked_end_of_a_number`
 - **Rejected:** The same for a comma. Granite 3.1 1B copies `1,250` as 1250 because a digit replaces the masked comma.
-- **Open:** A bound still adds or removes digits. SmolLM2-135M writes 30 for 3 under `minimum: 10`, and 15 for 150 under
-  `maximum: 100`.
+
+### Open: a bound adds or removes a digit
+
+- **Symptom:** Models write 30 for 3 under `minimum: 10`, and 15 for 150 under `maximum: 100`.
+- **Cause:** `3` begins 30, and `15` is valid, so no mask can exclude them. The model's next token is masked instead.
+- **Test:** `test_number_outside_a_bound_is_not_scaled` (`xfail`)
+- **Rejected:** The explicit error of `multipleOf`, for bounds too, and also where the mask removes a digit. SmolLM2-135M,
+  SmolLM2-1.7B and Granite 3.1 1B each answered 36 prompts at temperatures 0 and 0.7, in `int8`. The table counts the errors, by
+  the answer that the request gets without the rule.
+
+  | Prompts | Answers | Errors instead of a wrong or arbitrary number | Errors instead of a good answer |
+  |---|---|---|---|
+  | The right value is outside the bounds | 48 | 48 | 0 |
+  | The right value is inside | 96 | 3 | 0 |
+  | The model chooses: a rating, a page size, a timeout | 72 | 3 | **5** |
+
+  A `response_format` is not in the prompt, so a model that may choose begins a timeout of 1000 under `maximum: 600`. The mask
+  ends it at 100, which is a good answer. At temperature 0, a retry would get the same error. Bounds are also in far more schemas than
+  `multipleOf`: zod 4 puts them on every integer.
+- **Why the logits cannot decide:** The guess was that a model which copies a number is surer of the masked token than one
+  which chooses. The allowed tokens had up to 8.1% of the probability in the first row, and 1.5 to 48% in the five good answers.
+- **Further cost:** The sampler cannot tell which subschema a number belongs to. The forced digits of `const: 42` look like
+  those of a minimum, so the rule had to be off for a request with any numeric `const` or `enum`.
 
 ## Strict schemas admitted invalid values
 
