@@ -117,6 +117,32 @@ def test_stall_timeout_follows_the_recent_stalls_of_most_nodes(stalls_s, expecte
     assert EntryMonitor(entries, None)._compute_stall_timeout(entries[0], monotonic() + 1) == pytest.approx(expected_s)
 
 
+@pytest.mark.extended
+@pytest.mark.parametrize("stays_open", [False, True])
+async def test_stalled_node_is_left_once_it_is_cut_off_with_most_others(monkeypatch, stays_open):
+    entries, suspicions, port_check_count = [Entry(str(index)) for index in range(4)], [], 0
+
+    async def probe_entry(target):
+        if target is not entries[-1]:
+            target.probe_started_at = monotonic()
+            await asyncio.sleep(2.5)
+
+    async def check_port(url):
+        nonlocal port_check_count
+        port_check_count += 1
+        return stays_open or port_check_count == 1 or await asyncio.Event().wait()
+
+    monitor = EntryMonitor(entries, None)
+    monkeypatch.setattr(monitor, "_probe_entry", probe_entry)
+    monkeypatch.setattr(entry_monitor, "check_port", check_port)
+    entries[0].round_trips_s.append(0.001)
+    entries[0].suspicion_callbacks[lambda: suspicions.append(entries[0])] = 0.0
+    await monitor._check_silent_entry(entries[0])
+    for entry in entries:
+        entry.probe_task.cancel()
+    assert bool(suspicions) != stays_open
+
+
 async def test_only_a_second_unhealthy_probe_moves_a_stream():
     async with serve_scripts() as entries, aiohttp.ClientSession() as session:
         (entry, other), suspicions = map(Entry, entries.urls), []

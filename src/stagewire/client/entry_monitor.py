@@ -327,11 +327,26 @@ class EntryMonitor:
         return max(compute_resume_delay(max(_compute_median(current_s), shared_s)), MAX_TOLERATED_STALL_S)
 
     async def _wait_for_stall_end(self, entry: Entry, probe: asyncio.Task[None], started_at: float) -> None:
-        """The timeout rises if other probes turn out late meanwhile."""
-        while not probe.done():
-            if (remaining_s := started_at + self._compute_stall_timeout(entry, started_at) - monotonic()) <= 0:
-                return
-            await asyncio.wait([probe], timeout=remaining_s)
+        """The timeout rises if other probes turn out late meanwhile.
+
+        So it does if a partition has since cut off this node together with most others, which only its port shows.
+        """
+        port_check, interval_s = None, MAX_SILENCE_S
+        check_at = monotonic() + interval_s
+        try:
+            while not probe.done():
+                now, deadline = monotonic(), started_at + self._compute_stall_timeout(entry, started_at)
+                if now >= deadline:
+                    return
+                if now >= check_at:
+                    if port_check and not (port_check.done() and port_check.result()):
+                        return
+                    port_check, check_at = asyncio.create_task(check_port(entry.url)), now + interval_s
+                    interval_s *= 2
+                await asyncio.wait([probe], timeout=min(deadline, check_at) - now)
+        finally:
+            if port_check:
+                port_check.cancel()
 
     async def _probe_entry(self, entry: Entry) -> None:
         started_at = entry.probe_started_at = monotonic()
