@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from stagewire import VERSION_TAG
 from stagewire.entry.errors import (
     STAGE_UNAVAILABLE,
+    EntryError,
     UnavailableError,
 )
 from stagewire.entry.records import RequestRecord, load_record
@@ -34,8 +35,6 @@ from stagewire.pipeline.names import ENTRY_ROLE
 # A client that has its prompt waits this long for a sign of a majority, plus `RequestContext.estimate_delay_s`.
 MAJORITY_TIMEOUT_S = 0.15
 MAJORITY_POLL_COUNT = 8  # A busy event loop reads its sockets at least this often before the timeout.
-# Once a majority has shown that a request runs, its read has this long to save the work of rebuilding its record.
-READ_TIMEOUT_S = 0.04
 
 
 @dataclass(frozen=True, slots=True)
@@ -212,28 +211,16 @@ class Resumer:
         resume: Resume,
         rebuild_record: RecordBuilder,
     ) -> RequestState | None:
-        """Continue a request without an outcome while its `read` waits for disks or a view change.
+        """Continue a request without an outcome. Return None if `read` ends first, or must decide.
 
-        Return None if `read` ends first, or must decide.
+        That waits for disks, for view changes, and for more iterations of busy event loops than anything here.
         """
-        for _ in range(MAJORITY_POLL_COUNT):
-            if (await asyncio.wait([read], timeout=READ_TIMEOUT_S / MAJORITY_POLL_COUNT))[0]:
-                return None
-        if driver := self._drivers.get(request_id):
-            record = driver.record
-        else:
-            await self._takeover_slice.wait_for_turn()
-            if read.done():
-                return None
-            rebuild = asyncio.ensure_future(rebuild_record())
-            try:
-                await asyncio.wait([read, rebuild], return_when=asyncio.FIRST_COMPLETED)
-                if not rebuild.done() or rebuild.exception():
-                    return None
-                record = rebuild.result()
-            finally:
-                rebuild.cancel()
         await self._takeover_slice.wait_for_turn()
+        if read.done():
+            return None
+        driver = self._drivers.get(request_id)
+        if (record := driver.record if driver else await _rebuild_during_read(rebuild_record, read)) is None:
+            return None
         actor, known = self._actor, query.merge_replies(record.compute_digest(), resume.client_tokens)
         # A cancel that began after the query has stopped this node only for that long.
         is_outdated = actor.context.clock.now() - query.started_at > ANNOUNCEMENT_LIFETIME_S
@@ -333,3 +320,16 @@ class Resumer:
 def _create_majority_error(request_id: str) -> UnavailableError:
     message = f"the key belongs to request {request_id!r}, whose group has no majority here; use another entry node"
     return UnavailableError("insufficient_entry_nodes", message)
+
+
+async def _rebuild_during_read(rebuild_record: RecordBuilder, read: asyncio.Future[Any]) -> RequestRecord | None:
+    """Return None if `read` ends first, or on an error. A task would cost a short prompt three iterations."""
+    is_rebuilding = True
+    try:
+        async with asyncio.timeout(None) as timeout:
+            read.add_done_callback(lambda _: timeout.reschedule(0) if is_rebuilding else None)
+            return await rebuild_record()
+    except (TimeoutError, EntryError):
+        return None
+    finally:
+        is_rebuilding = False
