@@ -468,3 +468,12 @@ The host's other load varied, and the last cluster started on 16 cores, so the t
   was proposed. A draining store writes decisions.
 - **Test:** `test_completion_that_a_client_received_survives_full_disks_and_the_loss_of_its_driver`
 - **Cost:** Its status is 503 until two stores can write.
+
+## A deleted request's saved tokens stayed on a disk for 10 s
+
+- **Found by:** A regression script with real processes, in one of two runs.
+- **Cause:** The tombstone caused a truncation of the write-ahead log, but the next save of the progress could follow it.
+  The database file then kept the tokens until the periodic truncation.
+- **Fix:** The save that drops a deleted request's tokens truncates the log too.
+- **Test:** `test_saved_tokens_of_a_deleted_request_leave_the_write_ahead_log`
+- **Cost:** One more truncation in each second in which a running request is deleted.

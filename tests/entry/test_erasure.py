@@ -4,10 +4,12 @@ import re
 from contextlib import suppress
 from random import Random
 
+import msgspec
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log.disk import DiskError
+from stagewire.testing.simulation.disk import _OpenDisk
 from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.simulation.storage_checks import read_durable_rows
 from tests.support.disk_log import create_answer, create_request, create_tombstone, open_log
@@ -46,6 +48,30 @@ def test_delete_cancels_and_erases_a_request(max_tokens, status, entry_index):
         assert [event["status"] for event in cluster.world.get_events("request_finished")] == [state.status] == [status]
         with pytest.raises(RequestNotFoundError):
             cluster.accept_request(cluster.entries[2], "request", is_idempotent=True)
+
+
+@pytest.mark.parametrize("delay_s", [2.3, 2.8])
+def test_saved_tokens_of_a_deleted_request_leave_the_write_ahead_log(monkeypatch, delay_s):
+    """The file keeps what the database had at its last truncation, and the log what it has had since."""
+    images, truncate_wal = {}, _OpenDisk.truncate_wal
+
+    async def record_image(disk):
+        await truncate_wal(disk)
+        images[disk] = disk.connection.serialize()
+
+    monkeypatch.setattr(_OpenDisk, "truncate_wal", record_image)
+    monkeypatch.setattr(
+        "stagewire.entry.requests.request_actor.SAVE_INTERVAL_S", 1.15
+    )  # Out of phase with truncations.
+    with EntryCluster().start() as cluster:
+        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=500)
+        cluster.world.run_for(delay_s)
+        token_bytes = msgspec.msgpack.encode(state.token_ids[:5])[1:]
+        assert all(token_bytes in entry.disk.image for entry in cluster.entries)
+        images.clear()
+        cluster.delete_request(cluster.entries[1], "request")
+        cluster.world.run_for(2)
+        assert len(images) == 3 and not any(token_bytes in image for image in images.values())
 
 
 def test_acknowledged_delete_needs_two_stores_and_survives_a_power_loss():

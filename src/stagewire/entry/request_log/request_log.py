@@ -343,6 +343,10 @@ class RequestLog:
         """Save `value` in this store only. None deletes it, also on a full disk. Raise `DiskError` on a failure."""
         await self.context.store.write_metadata(key, value)
 
+    async def truncate_wal(self) -> None:
+        """Remove the earlier values of the metadata from this store's files. Raise `DiskError` on a failure."""
+        await self.context.store.truncate_wal()
+
     def get_statistics(self) -> dict[str, float]:
         transfer, store = self._actor.transfer, self.context.store
         return {

@@ -76,10 +76,14 @@ class RequestActor(Actor):
         self._state_factory = state_factory
         self._clock = self.context.clock
         self._has_saved_progress = True
+        self._saved_ids: set[str] = set()  # Of the requests whose tokens the saved progress may have.
+        self._has_saved_deleted_tokens = False
 
     def start(self) -> None:
         """Call it directly after `RequestLog.start`."""
         saved = self.log.pop_metadata(PROGRESS_KEY, dict[str, SavedProgress])
+        self._saved_ids = set(saved)
+        self._has_saved_deleted_tokens = not self._saved_ids.issubset(self.log.unfinished_ids)
         for request_id in self.log.unfinished_ids:
             self.follower_table.restore_follower(request_id, saved.get(request_id))
         self.log.subscribe(self._handle_row_change)
@@ -171,15 +175,24 @@ class RequestActor(Actor):
 
     async def save_progress(self) -> None:
         """The saved tokens of a request are gone within `SAVE_INTERVAL_S` of its end, also on a full disk."""
+        must_truncate, self._has_saved_deleted_tokens = self._has_saved_deleted_tokens, False
+        await self._write_progress()
+        if must_truncate:  # The truncation for the tombstone may have copied those tokens into the database file.
+            with suppress(DiskError):
+                await self.log.truncate_wal()
+
+    async def _write_progress(self) -> None:
         if saved := self.follower_table.build_saved_progress():
             with suppress(DiskError):
                 self._has_saved_progress = True
+                self._saved_ids.update(saved)
                 await self.log.write_metadata(PROGRESS_KEY, saved)
+                self._saved_ids = set(saved)
                 return
         if self._has_saved_progress:
             with suppress(DiskError):
                 await self.log.write_metadata(PROGRESS_KEY, None)
-                self._has_saved_progress = False
+                self._has_saved_progress, self._saved_ids = False, set()
 
     async def _save_periodically(self) -> None:
         while True:
@@ -192,6 +205,7 @@ class RequestActor(Actor):
         elif change.request.status == "running":
             self.follower_table.add_follower(change.request_id)
         else:
+            self._has_saved_deleted_tokens |= change.request.is_deleted and change.request_id in self._saved_ids
             if driver := self._drivers.get(change.request_id):
                 driver.handle_stored_request(change.request)
             if (follower := self._followers.pop(change.request_id, None)) and len(follower.drivers) > 1:
