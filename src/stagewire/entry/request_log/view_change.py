@@ -333,12 +333,17 @@ class ViewChanger:
             raise QuorumError
         digests = sorted({digest for vote in votes.values() for digest in vote.digests})
         checked_stage = replace(stage, required_digests=digests)
-        if all(await asyncio.gather(*(transfer.stage_rows(peer, checked_stage) for peer in peers))):
+        results = await asyncio.gather(*(transfer.stage_rows(peer, checked_stage) for peer in peers))
+        if all(results):
             return
+        staged_peers = [peer for peer, is_staged in zip(peers, results, strict=True) if is_staged]
+        peers, local_peer = [peer for peer in peers if peer not in staged_peers], self._stores.local_peer
+        if local_peer in staged_peers or _has_rows(votes.get(local_peer.store_id), checked_stage):
+            votes = {}
         sources = [(peer, vote.incarnation) for store_id, vote in votes.items() if (peer := get_peer(store_id))]
         if (
             len(sources) < len(votes)
-            or len(self._list_peers(stage.successor.members)) < len(peers)
+            or not all(get_peer(peer.store_id) for peer in peers)
             or not all(await asyncio.gather(*(transfer.pull_rows(view, *source, mode) for source in sources)))
             or not all(
                 await asyncio.gather(*(transfer.push_rows(view, each, incarnation, mode, stage) for each in peers))
@@ -346,6 +351,13 @@ class ViewChanger:
             or self._context.store.incarnation != incarnation
         ):
             raise QuorumError
+
+
+def _has_rows(vote: VoteReply | None, stage: StageRows) -> bool:
+    """Return whether the store of `vote` has the decided rows and the running bodies that `stage` needs."""
+    if vote is None or not set(vote.digests).issuperset(stage.required_digests):
+        return False
+    return {each.body_id for each in stage.registers} <= {None, *(each.body_id for each in vote.registers)}
 
 
 def _has_lost_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:
