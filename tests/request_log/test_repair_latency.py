@@ -1,9 +1,12 @@
 """A group keeps deciding while many views change."""
 
+import asyncio
+
 import pytest
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.ids import SHARD_COUNT
+from stagewire.entry.request_log.view_change import ViewChanger
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.request_log import LogCluster, generate_keys
 
@@ -94,3 +97,19 @@ def test_read_is_not_repeated_while_the_majority_is_silent(monkeypatch):
         with pytest.raises(UnavailableError):
             node.read_request(request)
         assert len(operations) == 1
+
+
+def test_seal_of_a_killed_proposer_is_taken_over_without_a_timeout(monkeypatch):
+    async def stop_first_proposer(changer, *arguments, stage_successor=ViewChanger._stage_successor):
+        changers.append(changer)
+        await (asyncio.Event().wait() if len(changers) == 1 else stage_successor(changer, *arguments))
+
+    with LogCluster().start(4) as cluster:
+        request, changers = cluster.nodes[0].create_request("key"), []
+        monkeypatch.setattr(ViewChanger, "_stage_successor", stop_first_proposer)
+        cluster.start_node()
+        cluster.wait_until(lambda: changers)
+        next(node for node in cluster.nodes if node.log._actor.view_changer is changers[0]).process.kill()
+        killed_at = cluster.world.now
+        assert cluster.nodes[0].decide_request(request).status == "decided"
+        assert cluster.world.now - killed_at < 0.2

@@ -16,7 +16,7 @@ from stagewire.entry.request_log.log_messages import Announcement, AnyReply, Cop
 from stagewire.entry.request_log.registers import NO_BALLOT, Register
 from stagewire.entry.request_log.store_calls import QuorumError
 from stagewire.entry.request_log.transfer import RowTransfer
-from stagewire.entry.request_log.views import MAX_ANCESTOR_COUNT, Member, TimedView, View, choose_members
+from stagewire.entry.request_log.views import MAX_ANCESTOR_COUNT, Member, TimedView, View, choose_members, compute_hash
 
 CHECK_INTERVAL_S = 0.5
 MAX_VIEW_AGE_S = 600.0
@@ -153,11 +153,21 @@ class ViewChanger:
             if change is not None and not change.failure_count and change.promise == NO_BALLOT:
                 del self._changes[view.group_id]
             return False
-        if change is None:
-            rank = sorted(proposers, key=lambda peer: not peer.is_writable).index(self._stores.local_peer)
-            delay_s = RANK_DELAY_S + SEAL_ROUND_TRIPS * max(peer.round_trip_s for peer in proposers)
-            change = self._changes[view.group_id] = _Change(now + rank * delay_s)
-        return not self._defer_to_other_proposer(view, change) and now >= max(change.due_at, change.retry_at)
+        rank = sorted(proposers, key=lambda peer: not peer.is_writable).index(self._stores.local_peer)
+        due_at = now + rank * (RANK_DELAY_S + SEAL_ROUND_TRIPS * max(peer.round_trip_s for peer in proposers))
+        change = change or self._changes.setdefault(view.group_id, _Change(due_at))
+        self._defer_to_other_proposer(view, change)
+        if self._has_just_lost_proposer(view, change.promise):
+            change.due_at = min(change.due_at, due_at)
+        return now >= max(change.due_at, change.retry_at)
+
+    def _has_just_lost_proposer(self, view: View, ballot: Ballot) -> bool:
+        """A proposer that this node has not reached for longer may be at work, behind a broken link."""
+        return any(
+            compute_hash(member.store_id) == ballot[2]
+            and self._stores.get_failure_duration_s(member.store_id) < SEAL_TIMEOUT_S
+            for member in self._groups.list_missing_members(view)
+        )
 
     def _is_urgent(self, view: View) -> bool:
         """Return whether the group is sealed, or would lose its majority with one more member."""
@@ -229,8 +239,8 @@ class ViewChanger:
 
     async def _change_view(self, view: View, change: _Change, members: tuple[Member, ...]) -> None:
         context = self._context
-        started_at = context.clock.now()
-        ballot = change.promise = (change.ballot_counter, context.create_random_id(), 0)
+        started_at, proposer_hash = context.clock.now(), compute_hash(context.store.store_id)
+        ballot = change.promise = (change.ballot_counter, context.create_random_id(), proposer_hash)
         change.ballot_counter += 1
         incarnation = context.store.incarnation
         votes = await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot), members)
