@@ -1,6 +1,6 @@
 """Measures the request log's latency while a partition heals. It needs root.
 
-    python benchmarks/request_log_heal.py --busy-share 0.55 --fsync-ms 5
+    python benchmarks/request_log_heal.py --busy-share 0.8 --fsync-ms 5
 
 Each entry node is a process that runs only membership and the request log. It accepts requests with idempotency keys,
 reads each one, and later decides it. A third of the nodes is cut off, and creates new groups meanwhile. The result has
@@ -66,6 +66,7 @@ async def run_request(log, arguments):
 
 async def run_node(arguments):
     delay_commits(arguments.fsync_ms / 1000)
+    sys.setswitchinterval(arguments.switch_interval_ms / 1000)
     directory, address, seed = arguments.node
     async with open_log(Path(directory), address, [seed]) as log:
         await asyncio.sleep(START_TIME_S)
@@ -122,8 +123,9 @@ def main():
     parser.add_argument("--entry-count", type=int, default=9)
     parser.add_argument("--requests-per-s", type=float, default=30.0, help="of all nodes together")
     parser.add_argument("--request-s", type=float, default=20.0, help="the mean time from acceptance to decision")
-    parser.add_argument("--busy-share", type=float, default=0.55, help="of each event loop's time")
+    parser.add_argument("--busy-share", type=float, default=0.8, help="of each event loop's time")
     parser.add_argument("--fsync-ms", type=float, default=5.0, help="added to each commit")
+    parser.add_argument("--switch-interval-ms", type=float, default=0.2, help="of the GIL, as in `stagewire entry`")
     parser.add_argument("--warmup-s", type=float, default=15.0)
     parser.add_argument("--partition-s", type=float, default=30.0)
     parser.add_argument("--observation-s", type=float, default=25.0)
