@@ -264,6 +264,7 @@ class PrefixReused(Message, tag="prefix_reused"):
 
     attempt_id: str
     position_count: int
+    own_count: int = 0  # The last of those positions, which earlier attempts of the same request have computed.
 
 
 Token = tuple[str, int, int | None, bytes]  # Attempt id, token index, token id or None at the end, log probabilities.

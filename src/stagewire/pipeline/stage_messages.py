@@ -23,6 +23,7 @@ class SequenceOpened(EpochMessage, tag="sequence_opened"):
     attempt_id: str
     block_count: int  # Pinned on the sender.
     row_count: int  # After those blocks.
+    inherited_count: int | None = None  # The first of those blocks, which other requests have computed.
 
 
 class FetchProgress(EpochMessage, tag="fetch_progress"):
@@ -79,6 +80,7 @@ class BlockHeader(msgspec.Struct, array_like=True, gc=False):
     key: bytes
     byte_count: int
     checksum: int
+    origin: int = 0  # As in `Block`.
 
 
 class BlockRange(msgspec.Struct, array_like=True):

@@ -521,7 +521,7 @@ class Stream:
         if len(self.token_ids) >= self.record.sampling.max_tokens:
             self._finish("length")
 
-    def record_start(self, attempt: Attempt, position: int) -> None:
+    def record_start(self, attempt: Attempt, position: int, own_count: int) -> None:
         """An attempt that starts no later than the previous one shows that the work in between was lost.
 
         The first fault only sets the position to compare with, and a planned move is no fault.
@@ -530,10 +530,10 @@ class Stream:
         if attempt is self.attempt and not self.token_ids:
             self._add_location(attempt.view.location, True)
         if attempt.reason is AttemptReason.NEW:
-            self._checkpoint = msgspec.structs.replace(self._checkpoint, cached_token_count=position)
+            self._checkpoint = msgspec.structs.replace(self._checkpoint, cached_token_count=position - own_count)
             return
         if self._checkpoint.cached_token_count is None and not self.is_taken_over:  # No earlier attempt had opened.
-            cached_count = min(position, self.prefix.position_count)
+            cached_count = min(position - own_count, self.prefix.position_count)
             self._checkpoint = msgspec.structs.replace(self._checkpoint, cached_token_count=cached_count)
         if attempt.reason in (AttemptReason.DRAIN, AttemptReason.REBALANCE, AttemptReason.PREEMPTED):
             history.attempt_s = 0.0

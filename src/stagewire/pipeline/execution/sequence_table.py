@@ -91,7 +91,9 @@ class SequenceTable:
         chain = update.sequence.chain
         if update.blocks:
             keys = chain.compute_keys((len(chain.blocks) + len(update.blocks)) * BLOCK_POSITIONS)
-            chain.blocks += map(self.manager.pin_block, keys, update.blocks)
+            for block in map(self.manager.pin_block, keys, update.blocks):
+                block.origin = block.origin or chain.origin
+                chain.blocks.append(block)
             chain.rows.clear()
         if update.row_count:
             chain.rows += split_rows(update.rows, update.row_count)
@@ -236,4 +238,5 @@ class SequenceTable:
         token_ids = chain.pack_unsealed_token_ids(max_row_count)
         chain.rows += self.manager.find_rows(chain.request_id, chain.last_key, token_ids)
         opened = SequenceOpened(wiring.pipeline, wiring.epoch, attempt_id, len(chain.blocks), len(chain.rows))
+        opened.inherited_count = chain.count_inherited_blocks()
         self._context.actor.send(wiring.members[0], opened)

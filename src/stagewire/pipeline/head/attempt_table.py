@@ -190,6 +190,8 @@ class HeadAttemptTable:
         block_count, row_count = attempt.stored_prefix or (message.block_count, message.row_count)
         row_count = min(row_count, message.row_count) if block_count == message.block_count else 0
         attempt.stored_prefix = min(block_count, message.block_count), row_count
+        if message.inherited_count is not None:
+            attempt.inherited_count = min(attempt.inherited_count, message.inherited_count)
         attempt.unopened_count -= 1
         attempt.fetch_times.pop(sender, None)
         if not attempt.unopened_count:
@@ -198,8 +200,9 @@ class HeadAttemptTable:
             attempt.shared_count = min(attempt.shared_count, position)
             input_s = attempt.remaining_count * self.batcher.position_time_s
             attempt.setup_s = self._clock.now() - attempt.started_at + input_s
+            own_count = int(max(0, position - attempt.inherited_count * BLOCK_POSITIONS))
             for reader in attempt.readers:
-                self._actor.send(reader.entry, PrefixReused(reader.attempt_id, position))
+                self._actor.send(reader.entry, PrefixReused(reader.attempt_id, position, own_count))
             self.batcher.add_input(attempt)
             self._start_followers()
             self.batcher.send_batches()

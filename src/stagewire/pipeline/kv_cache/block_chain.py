@@ -5,6 +5,8 @@ from array import array
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from xxhash import xxh3_64_intdigest
+
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.kv_cache.block_manager import Block, compute_block_key
 from stagewire.transport.interface import NodeId
@@ -20,6 +22,10 @@ class BlockChain:
     cache_lifetime_s: float = 0.0  # As in `SequenceSpec`.
     stage_index: int = 0
     source_ids: set[NodeId] = field(default_factory=set)  # Other stages that may have stored its prefix.
+    origin: int = field(init=False)  # A hash of `request_id`.
+
+    def __post_init__(self) -> None:
+        self.origin = xxh3_64_intdigest(self.request_id.encode())
 
     @property
     def last_key(self) -> bytes:
@@ -34,6 +40,10 @@ class BlockChain:
         for end in range((len(self.blocks) + len(keys) + 1) * BLOCK_POSITIONS, end_position + 1, BLOCK_POSITIONS):
             keys.append(key := compute_block_key(key, self.token_ids[end - BLOCK_POSITIONS : end].tobytes()))
         return keys
+
+    def count_inherited_blocks(self) -> int:
+        """Return how many of the first `blocks` other requests have computed."""
+        return next((index for index, block in enumerate(self.blocks) if block.origin == self.origin), len(self.blocks))
 
     def compute_digest(self, block_count: int) -> bytes:
         """Two chains with equal digests have equal keys for their first `block_count` blocks."""

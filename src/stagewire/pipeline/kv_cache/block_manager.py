@@ -38,6 +38,7 @@ class Block(msgspec.Struct, eq=False, gc=False):
     idle_request_ids: tuple[str, ...] = ()  # The latest unfinished requests whose retention of the block timed out.
     is_prefix: bool = False  # A later prompt may look for it on this stage.
     checked_at: int | None = None  # The second in which `expire_blocks` looks at it.
+    origin: int = 0  # `BlockChain.origin` of the request that computed it, or 0 if that is unknown.
 
 
 class RowCopy(NamedTuple):

@@ -56,6 +56,9 @@ class BlockReceiver:
             entries.append((previous_key := header.key, previous))
         lifetime_s = block_range.cache_lifetime_s
         self._manager.retain_blocks(block_range.request_id, entries, lifetime_s, is_idle=block_range.is_idle)
+        for header in block_range.headers[: len(entries)]:
+            if (block := self._manager.get_block(header.key)) and not block.origin:
+                block.origin = header.origin
         return len(entries) == len(block_range.headers)
 
     def _store_rows(self, row_range: RowRange, data: memoryview) -> None:

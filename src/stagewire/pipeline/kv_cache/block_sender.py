@@ -245,7 +245,7 @@ def _take_blocks(message: StoreBlocks, transfer: Transfer, max_count: int) -> li
     message.ranges.append(block_range)
     for block in blocks:
         checksum = compute_checksum(previous_key, block.key, block.data)
-        block_range.headers.append(BlockHeader(previous_key := block.key, len(block.data), checksum))
+        block_range.headers.append(BlockHeader(previous_key := block.key, len(block.data), checksum, block.origin))
     transfer.sent_count, transfer.sent_row_count = start + len(blocks), 0
     return [block.data for block in blocks]
 
