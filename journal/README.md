@@ -87,6 +87,7 @@ A file describes the code at the time it was written, so its paths and figures m
 ## The request log
 
 - [Replicating the request log in groups with agreed views](request-log-groups.md)
+- [View changes under load](view-change-load.md)
 - [A model of the request log's protocol](request-log-model.md)
 - [Importing formats 1 to 3, and backups](request-log-migration.md)
 - [Request log format 2: fsyncs, clocks, checksums and erasure](request-log-integrity.md). Its clocks and repairs are superseded by [request-log-groups.md](request-log-groups.md).

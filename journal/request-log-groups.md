@@ -226,3 +226,27 @@ A shard's first group is created at its first use, from the stores that the node
 nodes that reached each other derived different groups, and a key that both received at once ran in each: 22 of 50 keys in the simulator.
 A node now chooses the group again after its prepare round. By then it has the other's announcement, unless their link is much slower
 than that round. None of 50 ran twice. Creating all 64 groups at the start would have the same race while nodes join.
+
+## A retry on the smaller side ran its key again
+
+In 0.4.3, the accepting node always held the request, and a retry asked every store that it reached. With groups, a retry whose group had no majority was accepted in a new
+group, even beside members that had the request, and even on the node that was running it. That concerned every retry without `X-Request-Digest`, as of a non-streaming call.
+
+Such a retry now asks the members that answer. If one has a driver's report of the acceptance, or the ended row, the retry continues that id as a resume with its
+prompt does. This costs each new key on the smaller side two more round trips. Tests: `test_minority_retries.py`.
+
+| Rejected evidence | Why |
+|---|---|
+| A running row on two stores | It may be a failed write, which the majority's next view drops. The client would have had 200 for a lost request. |
+| A tombstone, as a reason for 404 | Built first. In seed 1000002 a DELETE got 503 and reached one member, and the majority later served the request. It is 503 now. |
+| Any row, as a reason for 503 | A prompt whose first attempt met the partition could not be accepted until the heal. |
+
+A retry that reaches no member still runs again once its request has ended, also on the node that ran it, because that node keeps nothing. With three of nine nodes cut off, that is 5% of the groups. Keeping
+a copy there would add a store that every DELETE must find.
+
+## Three known issues that no small rule fixes
+
+- **Two nodes, SIGTERM of one, and then the loss of the other's disk.** The returning store cannot know whether the other one acknowledged a DELETE alone, or added a third store. If it stayed a member
+  instead, no request could end while it is stopped, and a replacement at a new address would need `forget`.
+- **A group that a cut-off node created, and whose other members were drained.** Nodes derive equal first views, so the others may have accepted requests in it. Their empty successors look like two lost disks.
+- **A keyed prompt that runs after its 503.** The proposer cannot tell a lost write from a late acknowledgement. Failing the request instead would fail its retry.
