@@ -70,6 +70,22 @@ Each section describes the code at the time of its fix. The [known issues](../do
 - **Test:** `test_frozen_node_is_left_unless_most_nodes_stall`, `test_stall_moves_no_stream_if_a_resume_would_take_longer`
 - **Cost:** A single node that stalls repeatedly loses its streams to the others.
 
+### Clients stayed for 10 s on a node that was cut off with most others
+
+- **Found by:** A partition on real machines, in 12 streams of one client.
+- **Cause:** Inferred, since the client logs no decision: the node's port answered just before the cut, and the outstanding probes of the
+  other lost nodes then counted as a shared stall.
+- **Fix:** The port is checked again during the wait, at doubling intervals.
+- **Test:** `test_stalled_node_is_left_once_it_is_cut_off_with_most_others`
+- **What remains:** A frozen node beside a lost majority still keeps its streams until the probes of the lost nodes fail.
+
+### A reset of the original connection discarded its hedge
+
+- **Found by:** Silent losses on saturated cores, where streams were taken over twice by one node, and paused for up to 7 s.
+- **Cause:** A hedge that had not delivered yet was cancelled, and the resume started again behind all others.
+- **Fix:** The stream waits for the hedge.
+- **Test:** `test_hedge_continues_if_the_original_connection_is_reset`
+
 ### The read timeout
 
 - **Symptom:** After the proxy was paused for 13 s, 10 of its 30 streams moved to another entry node.

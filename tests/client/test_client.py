@@ -71,6 +71,17 @@ async def test_stream_stays_on_a_stalled_entry_node_that_delivers_before_its_hed
     assert len(entries.requests) == 2
 
 
+async def test_hedge_continues_if_the_original_connection_is_reset():
+    async with serve_scripts([*ALL_FRAMES[:3], "freeze"], [b"", "wait", *ALL_FRAMES[3:]]) as entries:
+        reading = asyncio.create_task(read_completion(entries.urls))
+        await wait_until(lambda: len(entries.requests) == 2)
+        entries.requests[0].transport.close()
+        await asyncio.sleep(0.1)
+        entries.is_released.set()
+        assert await reading == FULL_TEXT
+    assert len(entries.requests) == 2
+
+
 @pytest.mark.parametrize(("steps", "request_count"), [(["freeze"], 1), (["unbind", "freeze"], 2)])
 async def test_only_a_node_that_accepts_connections_gets_the_stall_timeout(monkeypatch, steps, request_count):
     async with serve_scripts([*ALL_FRAMES[:3], *steps, *ALL_FRAMES[3:]]) as entries:

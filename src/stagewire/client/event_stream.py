@@ -144,6 +144,8 @@ class EventStream:
             chunk, has_timed_out = b"", isinstance(error, TimeoutError)
         if not chunk and self._hedge is None:
             await self._pool.monitor.resume_queue.wait_for_turn(self._token_at)
+        elif not chunk and self._hedge and not (self._hedge.done() or has_timed_out):
+            await asyncio.wait([self._hedge], timeout=READ_TIMEOUT_S)  # A new resume would repeat its work.
         if self._is_finished:  # Another task closed the stream.
             return []
         if not chunk:
