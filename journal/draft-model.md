@@ -107,7 +107,7 @@ needs a better draft model, or a tree of drafts, which needs attention masks. Te
 | Xeon: chat, 0 and 0.7 | 32% and 15% | 8.0 and 15.2 | 10.6 and 16.3 | 43.1 and 38.1 | |
 | Edits, 0 and 0.7 | 20% and 47% | 12.9 and 3.4 | 35.4 and 15.6 | 78.2 and 27.2 | |
 
-The targets of 2 for chat and 3 for edits are not shown.
+These runs do not show the targets of 2 for chat and 3 for edits. [Later ones](#three-runs-without-stolen-time) replace them.
 
 - No row has three runs. The EPYC ran several comparisons at once, and its runs reached their time limit.
 - The Xeon's ratios of 2.5 to 8 are no result, because llama.cpp loses far more from stolen time than stagewire does. On
@@ -118,3 +118,32 @@ The targets of 2 for chat and 3 for edits are not shown.
 
 Where drafts do not help, one run on the EPYC gave 0.96 of the speed without drafts at temperature 2, and 1.00 for 24
 streams. An earlier one gave 0.94 at temperature 2, where suffix drafts alone gave 0.96. The target is 0.97.
+
+## Three runs without stolen time
+
+4 cores of an EPYC with AVX-512, at a load average of 22 to 65 on 32 cores. At most 0.6% of the CPU time was stolen.
+[Performance](../docs/performance.md#drafts) has the commands and ratios. All of stagewire's texts were equal.
+
+| Tokens/s | llama.cpp | With its own drafts | stagewire | 300 ms: 0.4.3 | 300 ms: stagewire |
+|---|---|---|---|---|---|
+| Chat, 0 | 18.8; 20.7; 20.9 | 16.7; 19.9; 20.5 | 33.3; 37.8; 38.2 | 2.9 | 7.1; 7.1; 7.2 |
+| Chat, 0.7 | 16.8; 21.1; 20.5 | 13.2; 18.8; 17.6 | 29.6; 39.3; 37.7 | 2.9 | 6.5; 6.4; 6.8 |
+| Edits, 0 | 16.7; 24.1; 20.3 | 20.1; 30.1; 29.2 | 65.0; 80.9; 72.1 | 2.9 | 21.8; 23.0; 24.1 |
+| Edits, 0.7 | 12.8; 23.2; 22.2 | 16.0; 25.2; 30.4 | 57.4; 86.1; 63.5 | 2.9 | 16.0; 19.4; 17.1 |
+
+Edits meet both targets. Chat misses both, with 1.8 of 2 and 2.46 of 2.5. These are medians of 15 passes in one process,
+while numpy read 39 GB/s on the same cores:
+
+| Rows | 1 | 2 | 4 | 6 | 7 | 12 | 16 | 32 |
+|---|---|---|---|---|---|---|---|---|
+| 1.7B (1,765 MB), ms | 40.9 | 40.8 | 43.7 | 45.7 | 56.0 | 62.7 | 65.1 | 99.3 |
+| 135M (139 MB), ms | 5.6 | 6.0 | | | | | | |
+
+- **The roofline.** The model's pass runs at the memory's speed, 43 GB/s, and 4 rows add 7%. Only the draft model's step has
+  slack: it takes 0.14 of a pass, and its bytes 0.08. By [the replays](#how-many-steps), a step at the memory's speed would
+  gain about 8%, which gives 1.9 to 2.0. So the target needs a perfect step, or more accepted tokens for each lap.
+- **Tried:** A thread that waits for a small step prefetches up to 256 KiB of its next panels. It had failed for large matrices, but the
+  draft model has 330 short steps. In 400 alternating pairs, a step took 0.981 of the time, or 0.966 with 4 rows. The 1.7B
+  model took 0.992 to 1.004. That is under 1% of a lap, so it was dropped again.
+- **Temperature 2** gave 0.88 in the first of three runs, as on the earlier machine. The runs without drafts ranged from
+  19.8 to 24.2 tokens/s, so it may be noise. It may also be the drafter's start, since its rates begin optimistic. That was not traced.

@@ -144,6 +144,29 @@ token, 985 and 989 MB. At the 43 GB/s of the busy host that allows 44 tokens/s, 
 stagewire 82%. About 1 ms of each token is Python between the passes, and about 1 ms the steps between the products.
 Prefetching 4, 8 or 16 KiB ahead gave the same speed, and 2 or 64 KiB less.
 
+## On an EPYC without AMX
+
+4 cores with AVX-512 and VNNI, at a load average of 43 to 76 on 32 cores, with under 0.1% of the CPU time stolen. Suffix drafts
+are now on by default. The commands are in [Performance](../docs/performance.md#throughput).
+
+| One process or stage | 1 stream | 16 streams | 1,000-token prompt |
+|---|---|---|---|
+| SmolLM2-1.7B, `int4` | 39; 51; 34; 30; 39; 34 | 332; 394; 349; 352; 318; 349 | 450; 491; 440; 482; 335; 457 |
+| llama.cpp Q4_0 | 42; 34; 41; 44; 48; 41 | 165; 149; 153; 193; 168; 157 | 212; 199; 207; 241; 203; 212 |
+| llama.cpp Q4_K_M | 37; 37; 45; 38; 36; 30 | 118; 114; 116; 129; 119; 135 | 164; 157; 186; 167; 168; 189 |
+| Granite, `int8` | 152; 127; 138 | 423; 455; 438 | 1,559; 1,748; 1,470 |
+| llama.cpp Q8_0 | 49; 74; 84 | 128; 190; 181 | 230; 305; 277 |
+
+- **One stream** of SmolLM2 was slower than llama.cpp's in five of six runs. Each figure is 64 tokens just after a start, and half a minute
+  from its peer's, while other programs moved the bandwidth between 35 and 68 GB/s. With both servers up and taking turns, 12 pairs gave
+  a median of 1.14 without drafts (0.97 to 1.44), and 12 gave 1.32 with them (0.83 to 1.48). The load average was then 33 to 46.
+  Why the two methods differ so much was not found. Both servers read the same bytes, and a pass in `int4` reaches 84 to 86% of the GB/s of one in
+  `int8`, so perfect kernels would give about 1.35 without drafts.
+- **A prompt** is bound by arithmetic. A loop of only `vpdpbusd` did 320 to 440 G multiplications/s on each core, which allows
+  800 to 1,090 tokens/s. A token takes 2.1 ms: 1.6 in the products, which is 57% of the higher peak, and 0.2 in attention. The target of
+  3 times llama.cpp needs 1.6 ms in all, so products at 85% of that peak. `int8` takes 1.5 ms, so unpacking is not the cause. With AMX, the Xeon above
+  reached the target.
+
 ## Equal bits
 
 `checkpoint` and `int8` keep their digests. All formats and layouts give the same digests with AMX, AVX-512 (with and

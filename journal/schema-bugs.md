@@ -265,7 +265,7 @@ Each section describes the code at the time of its fix. The [known issues](../do
 - **Symptom:** Models write 30 for 3 under `minimum: 10`, and 15 for 150 under `maximum: 100`.
 - **Cause:** `3` begins 30, and `15` is valid, so no mask can exclude them. The model's next token is masked instead.
 - **Test:** `test_number_outside_a_bound_is_not_scaled` (`xfail`)
-- **Rejected:** The explicit error of `multipleOf`, for bounds too, and also where the mask removes a digit. SmolLM2-135M,
+- **Rejected:** The explicit error of `multipleOf`, for bounds too, and also where the mask removes a digit (a8d9a1e). SmolLM2-135M,
   SmolLM2-1.7B and Granite 3.1 1B each answered 36 prompts at temperatures 0 and 0.7, in `int8`. The table counts the errors, by
   the answer that the request gets without the rule.
 
