@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from stagewire.config import EntryConfig, StageConfig
 from stagewire.launcher.local_cluster import LocalCluster
+from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.host import SystemHost, SystemScratchFile
 from stagewire.pipeline.kv_cache.block_sender import MAX_FETCH_LAG_S
 from stagewire.pipeline.kv_cache.disk_tier import SPACE_CHECK_INTERVAL_S, compute_disk_share
@@ -66,6 +67,30 @@ def test_replacement_fetches_from_the_disk_of_a_peer():
         cluster.start_stage(1, 0)
         cluster.wait_until(lambda: cluster.world.run_for(3) or cluster.is_ready(1))
         assert conversation.run_turn() == 0
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(("link_factor", "pinned_count"), [(1.5, 0), (4, 0), (2, PROMPT_COUNT // BLOCK_POSITIONS)])
+def test_copies_are_restored_over_a_link_that_is_faster_than_the_disk(monkeypatch, link_factor, pinned_count):
+    """The queue of writes and a slice of a release are as short, relative to a conversation, as with 100,000 tokens."""
+    monkeypatch.setattr("stagewire.pipeline.kv_cache.block_manager.RELEASE_SLICE_BLOCKS", 32)
+    monkeypatch.setattr("stagewire.pipeline.kv_cache.disk_tier.JOB_BYTES", 2**15)
+    with start_cluster(pipeline_count=2) as cluster:
+        conversations = [Conversation(cluster, user) for user in "abcd"]
+        for conversation in conversations:
+            conversation.run_turn()
+            cluster.world.run_for(2)
+        cluster.limit_link_rate(link_factor * CONVERSATION_BYTES / CONFIG.model.activation_bytes)
+        cluster.create_host = lambda: SimulatedHost(scratch_file=SimulatedScratchFile(2**30, CONVERSATION_BYTES))
+        cluster.find_holder(0, 0).process.kill()
+        replacement = cluster.start_stage(0, 0)
+        manager = replacement.node.stage.worker.table.manager
+        pinned = [replacement.process.run(manager.pin_block, str(index).encode(), b"") for index in range(pinned_count)]
+        cluster.world.run_for(15)
+        replacement.process.run(manager.unpin_blocks, pinned, "running", 0.0)
+        cluster.find_holder(1, 0).process.kill()
+        cluster.world.run_for(3)
+        assert [conversation.run_turn() or cluster.world.run_for(2) or 0 for conversation in conversations] == [0] * 4
 
 
 @pytest.mark.extended

@@ -131,6 +131,7 @@ class ConversationHeld(Message, tag="conversation_held"):
     request_id: str
     is_held: bool
     is_sender_leaving: bool = False  # It drains, so it takes no copy.
+    missing_count: int = 0  # The blocks that an incomplete copy lacks, if the sender's disk has room for them.
 
 
 class StoreBlocks(Message, tag="store_blocks"):

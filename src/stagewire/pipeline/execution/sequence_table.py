@@ -42,7 +42,7 @@ class SequenceTable:
         self.disk = DiskTier(context, self.manager, self.budget)
         self.finder = BlockFinder(context, self.manager, self.disk)
         self.sender = BlockSender(context, self.manager, self.disk, links)
-        self.conversations = ConversationKeeper(context, self.manager, self.finder, self.sender)
+        self.conversations = ConversationKeeper(context, self.manager, self.disk, self.finder, self.sender)
         self.copies = StandbyCopies(context, links, self.finder, self.sender)
         self.archive = TokenArchive(context.environment.clock)
         self.draft_counters = DraftCounters()

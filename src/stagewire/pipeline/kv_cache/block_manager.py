@@ -83,6 +83,11 @@ class BlockManager:
         self._releases: deque[tuple[str, list[bytes], bool]] = deque()  # Arguments for `_release_blocks`.
         self._checked_keys: defaultdict[int, dict[bytes, None]] = defaultdict(dict)  # By `Block.checked_at`.
 
+    @property
+    def is_releasing(self) -> bool:
+        """Whether `release_request` has yet to move some blocks to the prefix cache."""
+        return bool(self._releases)
+
     def set_capacity(self, capacity: int) -> None:
         self.capacity = capacity
         self._evict_blocks()
@@ -200,6 +205,10 @@ class BlockManager:
         if 2 * (len(self.blocks) - len(self._cached)) > self.capacity:
             keys = itertools.chain(keys, self._unwritten_live)
         return [self.blocks[key] for key in itertools.islice(keys, max_count)]
+
+    def has_unwritten_blocks(self, keys: Iterable[bytes]) -> bool:
+        """Return whether any of `keys` is in the prefix cache, and only in memory."""
+        return not self._unwritten_cached.keys().isdisjoint(keys)
 
     def record_write(self, key: bytes) -> None:
         self.written_keys.add(key)

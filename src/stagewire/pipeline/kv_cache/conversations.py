@@ -20,6 +20,7 @@ from stagewire.pipeline.kv_cache.block_finder import BlockFinder
 from stagewire.pipeline.kv_cache.block_manager import BlockManager
 from stagewire.pipeline.kv_cache.block_sender import BlockSender, Transfer, TransferKind
 from stagewire.pipeline.kv_cache.budget import list_pool_ids
+from stagewire.pipeline.kv_cache.disk_tier import DiskTier
 from stagewire.pipeline.kv_cache.peers import COPY_PEER_COUNT, rank_peers, serves_stage
 from stagewire.pipeline.messages import REWRITTEN_BLOCKS
 from stagewire.pipeline.names import STAGE_ACTOR_ID
@@ -29,6 +30,8 @@ from stagewire.transport.interface import NodeId
 CONTINUATION_TIME_S = 900.0  # After a longer pause the blocks stay cached, but a lost copy is not restored.
 MAX_COMPARED_COUNT = 8  # Of one namespace's conversations. More digests would cost as much as the keys that they save.
 MAX_REMOTE_WAIT_S = 10.0  # For a copy to another site. Then one within the site is better than none.
+MAX_WRITE_WAIT_S = 5.0  # For the disk, before a copy is answered. A slower one must not delay all other copies.
+WRITE_POLL_INTERVAL_S = 0.05
 
 
 @dataclass(slots=True, eq=False)
@@ -46,14 +49,18 @@ class _Holding:
     copy: _Copy | None = None
     failed_ids: set[NodeId] = field(default_factory=set)
     is_refused: bool = False  # A stage had no room for it. Copying it again would only evict another.
+    missing_count: float = math.inf  # After its last incomplete copy. It is repeated while that number falls.
 
 
 class ConversationKeeper:
-    def __init__(self, context: StageContext, manager: BlockManager, finder: BlockFinder, sender: BlockSender) -> None:
+    def __init__(
+        self, context: StageContext, manager: BlockManager, disk: DiskTier, finder: BlockFinder, sender: BlockSender
+    ) -> None:
         self._actor = context.actor
         self._clock = context.environment.clock
         self._membership = context.membership
         self._manager = manager
+        self._disk = disk
         self._finder = finder
         self._sender = sender
         self._holdings: dict[bytes, _Holding] = {}  # By the last key that the next turn is sure to have.
@@ -131,7 +138,11 @@ class ConversationKeeper:
         if is_held:
             holder_id = None if conversation.is_sender_leaving else sender.node_id
             self._holdings[stable_key] = _Holding(conversation, self._clock.now(), holder_id)
-        self._actor.send(sender, ConversationHeld(stable_key, request_id, is_held))
+        answer = ConversationHeld(stable_key, request_id, is_held)
+        missing_count = 0 if is_held else sum(manager.get_block(key) is None for key in keys)
+        if self._disk.has_room(missing_count):  # The link was faster than the disk.
+            answer.missing_count = missing_count
+        self._answer_copy(sender, answer, keys, self._clock.now() + MAX_WRITE_WAIT_S)
 
     def remove_earlier_turns(self, conversation: Conversation) -> list[NodeId]:
         """Return their other holders."""
@@ -148,8 +159,10 @@ class ConversationKeeper:
             return
         if sender.node_id != (holding.holder_id if holding.copy is None else holding.copy.target):
             return
+        has_advanced = 0 < answer.missing_count < holding.missing_count
+        holding.missing_count = answer.missing_count or math.inf
         holding.holder_id, holding.copy = sender.node_id if answer.is_held else None, None
-        holding.is_refused = not (answer.is_held or answer.is_sender_leaving)
+        holding.is_refused = not (answer.is_held or answer.is_sender_leaving or has_advanced)
         self._restore_copies()
 
     def handle_loss(self, address: ActorAddress) -> None:
@@ -172,6 +185,14 @@ class ConversationKeeper:
             elif holder_id is not None and not ((record := self._membership.get_member(holder_id)) and record.is_live):
                 holding.holder_id, holding.copied_at = None, now
         self._restore_copies()
+
+    def _answer_copy(self, sender: ActorAddress, answer: ConversationHeld, keys: list[bytes], deadline: float) -> None:
+        """The answer starts the sender's next copy, which would evict the blocks that still await the disk."""
+        is_pending = self._manager.is_releasing or (self._disk.is_writing and self._manager.has_unwritten_blocks(keys))
+        if is_pending and self._clock.now() < deadline:
+            self._actor.call_later(WRITE_POLL_INTERVAL_S, self._answer_copy, sender, answer, keys, deadline)
+        else:
+            self._actor.send(sender, answer)
 
     def _restore_copies(self) -> None:
         """Run one copy to another site at a time, and one within the site for what the links leave waiting.

@@ -71,7 +71,7 @@ class DiskTier:
         self._job_times: deque[float] = deque()  # When each unfinished job was submitted.
         self._writes: list[tuple[Block, _Extent]] = []  # In no job yet.
         self._pending_count = 0  # Those, and the blocks of unfinished jobs.
-        self._is_writing = False
+        self.is_writing = False
         if self._file is not None:
             manager.write_block = self._queue_write
             manager.handle_pressure, manager.handle_erasure = self._start_writer, self._free_extent
@@ -83,6 +83,9 @@ class DiskTier:
     @property
     def is_stalled(self) -> bool:
         return bool(self._job_times) and self._clock.now() - self._job_times[0] > STALL_TIME_S
+
+    def has_room(self, block_count: int) -> bool:
+        return self.stored_bytes + block_count * self._slot_bytes <= self._max_file_bytes
 
     def check_space(self) -> None:
         """Call it periodically, so that the file also yields to other programs while nothing is written."""
@@ -110,11 +113,11 @@ class DiskTier:
         return blocks
 
     def _start_writer(self) -> None:
-        if self._is_writing or self._file is None:
+        if self.is_writing or self._file is None:
             return
         is_check_due = self._clock.now() - self._checked_at >= SPACE_CHECK_INTERVAL_S
         if is_check_due or self._writes or (self._max_file_bytes and self._manager.select_unwritten_blocks(1)):
-            self._is_writing = True
+            self.is_writing = True
             self._actor.spawn_task(self._run_writer(self._file))
 
     def _queue_write(self, block: Block) -> bool:
@@ -146,7 +149,7 @@ class DiskTier:
                     return
                 await job
         finally:
-            self._is_writing = False
+            self.is_writing = False
 
     def _submit_writes(self, file: ScratchFile) -> asyncio.Task[None] | None:
         writes, self._writes = self._writes, []
