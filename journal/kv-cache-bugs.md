@@ -329,3 +329,13 @@ prefixes at each change of the shortest setting. During an upgrade from 0.4.2, o
   before.
 - **Test:** `test_requests_that_wait_longer_than_the_retention_still_find_their_expired_blocks`
 - **Cost:** 8 bytes for each block, and the ids of up to 128 such requests.
+
+## `cached_tokens` counted the request's own blocks
+
+- **Found by:** An independent tester (a model), in 14 calls of one run of 7,000. The same run now has none.
+- **Symptom:** After an early takeover, or two simultaneous POSTs of one key, a prompt that was never seen reported 32 of 63 tokens as cached.
+- **Cause:** The second driver knows of no progress, so it took its attempt's start position for a cached prefix.
+- **Fix:** A block and its copies carry a hash of the request that computed it, and each stage reports how many precede the request's own.
+- **Rejected:** Limiting the count by the prefix index. That is coarse, and also lists the request's own prompt.
+- **Test:** `tests/pipeline/test_cached_token_count.py`
+- **Cost:** 9 bytes for each copied block. A block that a peer reads from its disk arrives without the hash.

@@ -190,3 +190,9 @@ leader. A passive planner still had its plan from the cluster's start, and a new
 at once. It now discards its plan whenever it sees the cluster complete. That has not run on machines.
 
 Some replays still moved three or four times, mostly within a second of the regrouping, when unopened replays make a target look empty.
+
+### On 480 machines, with a cut that spread for 11 s
+
+The streams stopped 3 s after the first machines were cut off. Deaths followed 6 to 7 s later, as the cut reached the last machines, and all pipelines were
+regrouped within 2 s of the deaths. Probably the members could still be reached indirectly until then. So that run says little about the larger side's
+5 s, and no rule was changed.

@@ -463,6 +463,17 @@ replay on the copy's pipeline is nearly over. The other 14 take at most 6.3 s.
 | Prompts waited 33 s beside a pipeline that was idle for 18 s. | The evidence and the least gain were ten laps. | For an input, only the part of a lap above the shortest one counts. |
 | A prompt that needed 3.7 s left a draining pipeline for a queue of 24 s. | A drain moved every input at once. | It stays if it needs under 10 s, and over twice as long elsewhere. |
 
+Real processes on three cores, default load, `--cancel-at-end`, seeds 3, 4 and 5 in alternation. The three rules were not measured one by one.
+
+| | Before | After |
+|---|---|---|
+| `verify` | Fails (33.1 s), passes, passes | Passes three times |
+| Moves of inputs, without those for a drain | 21, 44, 2 | 1, 9, 4 |
+| The longest first token in the measured window (s) | 34.3, 30.6, 17.7 | 27.1, 33.9, 27.2 |
+
+No run had a false death. The margin is small: two further runs of the new rules, whose cores also ran nine test workers, failed with 30.5 and 31.5 s.
+The first was a prompt of 4,078 tokens that was never moved.
+
 **Open:** `test_long_prompt_gets_its_first_token_in_time` takes 37 s with a silent loss, and has no move for balance. Its 7,500 positions need 23 s alone,
 because the ring's window is 768 positions (three quarters of a mailbox) and a lap takes 2.1 s. Detection takes 3.4 s after the last chunk, opening 5.5 s
 and refilling the ring 2 s. About 4 s of the opening are one stage's wait for the lost source, and without them it would still be late.
