@@ -484,3 +484,11 @@ and refilling the ring 2 s. About 4 s of the opening are one stage's wait for th
   up to twice the suffix, so entry nodes often saw no common prefix at all.
 - **Fix:** An awaited prefix is queued as an input of its own, and the status says how many positions follow it. Further hashes at a ratio of 5/4 find it.
 - **Test:** `test_subagents_wait_only_for_the_prefix_of_one_with_a_long_suffix`. With an idle second pipeline, some still compute the prefix there.
+
+## Streams do not spread evenly after every mass loss (open)
+
+- **Found by:** `test_streams_spread_over_the_regrouped_pipelines_after_a_mass_loss_only`, after unrelated changes had shifted its random numbers.
+- **Symptom:** Of 36 streams on 6 pipelines, one pipeline keeps 8 beside another with 4. Of ten seeds, that was so in three before the changes to the
+  moves of inputs, and in two after. So the test's limit of 7 had held only for its seed.
+- **Probable cause:** A stream moves only while two pipelines are less crowded than its own, which is how a mass loss is told from a single fault.
+- **Test:** `test_no_pipeline_keeps_two_streams_above_the_mean_after_a_mass_loss` (`xfail`) has that limit. The former test now allows 8.

@@ -7,6 +7,7 @@ from stagewire.config import ComputeConfig, StageConfig
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.pipeline.stage_messages import StoreBlocks
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import count_processed_positions, find_longest_gap, intercept_bulk_frames, start_streams
 from tests.support.simulated_load import count_attempts
 
@@ -100,9 +101,8 @@ def test_restarted_prompt_moves_for_a_small_gain_only_while_its_blocks_are_quick
         assert count_attempts(cluster)["rebalance"] - earlier_count == expected_count
 
 
-@pytest.mark.extended
-@pytest.mark.parametrize(("lost_count", "max_stream_count"), [(3, 7), (1, 8)])
-def test_streams_spread_over_the_regrouped_pipelines_after_a_mass_loss_only(cluster, lost_count, max_stream_count):
+def replace_pipelines(cluster, lost_count):
+    """Return the most streams that one pipeline has afterwards."""
     start_streams(cluster.start(6), 36, max_tokens=1000)
     for pipeline in range(lost_count):
         cluster.find_holder(pipeline, 1).process.kill()
@@ -112,8 +112,26 @@ def test_streams_spread_over_the_regrouped_pipelines_after_a_mass_loss_only(clus
     cluster.wait_until(lambda: cluster.is_ready(6))
     cluster.world.run_for(2)
     counts = [len(cluster.find_holder(pipeline, 1).node.stage.worker.sequences) for pipeline in range(6)]
-    assert max(counts) <= max_stream_count
     assert len(cluster.world.get_events("attempt_started", reason="rebalance")) <= (20 if lost_count > 1 else 0)
+    return max(counts)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("lost_count", [3, 1])
+def test_streams_spread_over_the_regrouped_pipelines_after_a_mass_loss_only(cluster, lost_count):
+    assert replace_pipelines(cluster, lost_count) <= 8  # Without a move, three pipelines would keep 12 each.
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="spreading ends once only one pipeline is less crowded")
+def test_no_pipeline_keeps_two_streams_above_the_mean_after_a_mass_loss():
+    counts = []
+    for seed in range(10):
+        with SimulatedCluster(seed) as cluster:
+            counts.append(replace_pipelines(cluster, 3))
+    assert max(counts) <= 8
+    with expect_symptom():
+        assert max(counts) <= 7
 
 
 @pytest.mark.extended
