@@ -79,6 +79,7 @@ A file describes the code at the time it was written, so its paths and figures m
 
 - [Drivers, takeovers and provisional ends on the log's groups](drivers-on-groups.md)
 - [A takeover attaches to the running attempt](takeover-attach.md)
+- [A resume does not wait for the request log](resume-before-read.md)
 - [The stall timer and the wait at a takeover](takeover-timing.md). Partly superseded by [takeover-attach.md](takeover-attach.md).
 - [Slow entry nodes create no work](entry-stalls.md). Partly superseded by [drivers-on-groups.md](drivers-on-groups.md).
 - [Token ids in a resume](resume-state.md)
