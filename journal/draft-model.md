@@ -145,5 +145,7 @@ while numpy read 39 GB/s on the same cores:
 - **Tried:** A thread that waits for a small step prefetches up to 256 KiB of its next panels. It had failed for large matrices, but the
   draft model has 330 short steps. In 400 alternating pairs, a step took 0.981 of the time, or 0.966 with 4 rows. The 1.7B
   model took 0.992 to 1.004. That is under 1% of a lap, so it was dropped again.
+- **A larger draft model** suits a slow link, where steps are a small part of the lap. With SmolLM2-360M, chat over 300 ms reached
+  2.48, 2.64 and 2.67 at temperature 0. Those runs did not alternate with the 135M model's, and their load average was only 9 to 29.
 - **Temperature 2** gave 0.88 in the first of three runs, as on the earlier machine. The runs without drafts ranged from
   19.8 to 24.2 tokens/s, so it may be noise. It may also be the drafter's start, since its rates begin optimistic. That was not traced.
