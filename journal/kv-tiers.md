@@ -62,3 +62,27 @@ cores reused 79.9%, 87.5% and 88.1%. Later turns' first token had a median of 3.
 - Those misses followed the loss of both holders of one stage index, 16 s apart, and most found a partial copy. A stage's 4.9 GB need
   410 MB/s to be restored in that time, and one fetch from disk alone ran at 400 to 550 MB/s. So this cluster, in which each
   fault takes a quarter of all stages, is at the limit of its cores. A larger one did not fit the host's disk.
+
+### A second cause: restored copies outran the disk
+
+A later run missed while only one holder of an index had been lost, so the explanation above was incomplete. A log of each copy showed that restored
+ones arrived without 2 to 550 of their 6,400 blocks although the disk had room: the link was faster than the writes, and an eviction drops a block
+when the queue is full. Such a copy counted as refused, and was never repeated. Others lost blocks after their confirmation, when the next one evicted them.
+
+| Change | Conversations of 4 that miss in `test_copies_are_restored_over_a_link_that_is_faster_than_the_disk` |
+|---|---|
+| None | 2 and 3, in the two cases without pinned blocks |
+| Only repeating an incomplete copy | The same |
+| Only answering a copy once it is written, or after 5 s | None in those, and 4 if a running request pins most of the memory |
+| Both, repeating while the stored prefix grows | 1 in the last case, because a round can fill later gaps and lose the same first block |
+| **Both, repeating while the number of missing blocks falls** | None |
+
+Real processes on 5 cores, as above with activations of 16 KiB and 7,500 MiB of disk, seeds 1 to 3 in alternation. "After" also has the changes to the moves of inputs.
+
+| | Before | After |
+|---|---|---|
+| Reusable tokens that were reused | 95.3, 96.3, 98.2% | 100.0, 100.0, 98.9% |
+| Later turns' first token: p50; maximum (s) | 2.7, 1.8, 3.1; 7.6, 9.1, 8.4 | 2.3, 2.1, 3.3; 10.0, 7.1, 12.1 |
+
+The earlier 80 to 88% did not recur with either version on these cores. With 5,600 MiB, the disks filled and also evicted conversations: two runs
+without the change reused 92.6 and 99.5%.
