@@ -261,3 +261,6 @@ long the first packet to a stage machine takes, because the network's tunnels ma
 
 The next question: does a shorter switch interval of the entry process end the collapse that this run showed? One host's cores are too fast to show
 it. 60 pipelines of two stages put the same 900 streams on the entry nodes with 135 machines.
+
+The question for three sites: do the fixes for the 38 s and the 69 s pauses hold on real links, and does such a run pass `verify`? It uses the 60 machines
+of the earlier runs, with activations of 8 KiB, so that a first turn's own prefill fits into the promise's 30 s.
