@@ -264,3 +264,5 @@ it. 60 pipelines of two stages put the same 900 streams on the entry nodes with 
 
 The question for three sites: do the fixes for the 38 s and the 69 s pauses hold on real links, and does such a run pass `verify`? It uses the 60 machines
 of the earlier runs, with activations of 8 KiB, so that a first turn's own prefill fits into the promise's 30 s.
+
+The last question, for 480 machines: do the targets hold for the release, with four entry kills in a row, and does the partition now pass `verify`?
