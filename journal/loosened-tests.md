@@ -110,8 +110,9 @@ who wrote neither. The original assertion was put back and run.
 ### The original passes
 
 Restored: the slow rebuild of the indexes, the tombstone on one store, the failure after its driver's release, the slow fsyncs of
-a refused prompt, and 200 tokens in the takeover from a driver without a pipeline. The scenario with full disks fills them once
-again. `test_unfinished_request_survives_holders_that_return_in_turn` had lost its fault without an edit: all of its five nodes
+a refused prompt, and 200 tokens in the takeover from a driver without a pipeline. The scenario with full disks still refills them until a write fails:
+filled once, one run in three had a store with no failed write in 30 s.
+`test_unfinished_request_survives_holders_that_return_in_turn` had lost its fault without an edit: all of its five nodes
 had become holders. It now has seven.
 
 `test_closed_connection.py` stays deleted. Its mark was not strict, so it could not fail, and `test_inconclusive_refusals.py` checks

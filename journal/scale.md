@@ -86,6 +86,9 @@ One run, of 22 CPU minutes and 8.3 GB:
 A stream continues within 1 s of its client's detection. Nearly every takeover first tries to attach to its pipeline at the lost site, and leaves it once that is
 silent. Gossip's batch rate was still 2 in this run ([membership-dissemination.md](membership-dissemination.md)).
 
+Commit cf7cff4 made 11,919 tokens/s in the same run, and its site's streams paused for 1.79; 2.23; 2.27 s. That is slower, and was not traced. With 9 pipelines,
+both versions have a median of 1.0 s, and a longest gap of 1.1 to 1.9 s depending on the seed.
+
 **4,000 nodes** (`python -m benchmarks.membership_scale --nodes 4000 --scenarios scale`, also at that rate, and `benchmarks/planner.py 4000`):
 
 | | Measured |

@@ -259,10 +259,53 @@ The questions: what delays outcomes and cancels after a heal, do those requests 
 160 machines showed neither. Beside the load, a UDP probe records when each pair of entry and client machines can really exchange packets, and how
 long the first packet to a stage machine takes, because the network's tunnels may explain a part of both.
 
-The next question: does a shorter switch interval of the entry process end the collapse that this run showed? One host's cores are too fast to show
-it. 60 pipelines of two stages put the same 900 streams on the entry nodes with 135 machines.
+Commit bbbe7c7 collapsed in both runs. The probe's p99 stayed under 70 ms, also for first packets, so the network was not the cause.
 
-The question for three sites: do the fixes for the 38 s and the 69 s pauses hold on real links, and does such a run pass `verify`? It uses the 60 machines
-of the earlier runs, with activations of 8 KiB, so that a first turn's own prefill fits into the promise's 30 s.
+| | Open at the end | Longest gap (s) |
+|---|---|---|
+| A third cut off, 30 s after the heal | 371 | 21.5 |
+| Four entry kills 8 s apart, then a mass loss | 481 | Over 23 |
 
-The last question, for 480 machines: do the targets hold for the release, with four entry kills in a row, and does the partition now pass `verify`?
+One entry kill, as in all earlier runs, had hidden this: the repair of the second began before that of the first had ended. The causes are in
+[the disk thread's wait for the GIL](request-log-speed.md#the-disk-thread-starved-for-the-gil), [the view changes](request-log-groups.md) and
+[the resume's read](takeover-attach.md).
+
+The next question: which changes end that collapse? One host's cores are too fast to show it. 60 pipelines of two stages put the same 900 streams on the entry nodes
+with 135 machines (`--stage-count 2`, `config.compute.delay_ms=6.5`), at about a quarter of the cost. bbbe7c7 collapses there too. Four entry kills, on one cluster:
+
+| | Fault gap, p50; p99 (s) | Cores of all entry processes |
+|---|---|---|
+| 0.4.3 | 0.61; 1.19 | 6.0 |
+| ec3a41b, two runs | 0.43; 1.01 and 0.33; 0.83 | 5.3 and 5.2 |
+| With a pause after each view change, not kept | 0.35; 0.93 and 0.40; 1.18 | 5.2 and 5.2 |
+
+## Three sites, with several faults in a row
+
+The question: do the fixes for the 38 s and the 69 s pauses hold on real links, and does such a run pass `verify`? One run of e2baa5e on the 60 machines
+of the earlier runs, with activations of 8 KiB, so that a first turn's own prefill is short, and `faults=kill:3:10+site-loss:1:40+external:1:50,restart=12`.
+
+- After the power loss of all entry nodes, the two running conversations continued on their pipelines within 9.5 s, as the `chat` streams did.
+- The kills were 10 s apart instead of 15, so two pipelines were broken at once. Three conversations then paused for 82, 92 and over 120 s, and two turns waited 35
+  and 48 s. See [the scheduler's bugs](scheduler-bugs.md). The load generator left one of them, so the run cannot pass `verify`.
+
+## 480 machines: release 0.5.0
+
+The question: do the targets hold for the release, with several entry kills in a row, and does the partition now pass `verify`?
+[docs/performance.md](../docs/performance.md) has the table, for commit 74a2bd8. The window's work needed 11 to 12 s of the devices and 14 to 16 s of the slowest links, out of 20.
+
+| Three pairs | 74a2bd8 | 0.4.3 |
+|---|---|---|
+| Hedges; takeovers; moves in the fault-free window | 84, 16, 53; 31, 20, 64; 29, 36, 38 | 7, 19, 17; 20, 7, 16; 0, 0, 1 |
+| An entry node killed. Moved streams continue: 50%; 90%; last (s) | 0.44, 0.43, 0.45; 0.63, 0.69, 0.80; 1.5, 1.3, 2.2 | 0.61, 0.57, 0.54; 0.90, 0.79, 0.78; 1.8, 1.4, 1.1 |
+| The mass loss: 50%; last (s) | 0.99, 1.00, 0.86; 3.4, 2.4, 2.7 | 0.94, 0.77, 0.98; 6.8, 9.8, 11.4 |
+| Tokens/s in the 14 s after it | 4,328, 4,100, 4,400 | 3,608, 4,242, 3,516 |
+
+The link survey ended 41 to 47 s after the start, during the warm-up, so its regrouping may explain the moves. The third run's tail was not traced.
+
+| A third cut off: longest gap (s) | Streams | 50% | 90% | Last |
+|---|---|---|---|---|
+| Larger side | 570 | 4.9 | 5.8 | 6.7 |
+| Smaller side | 286 | 15.5 | 23.3 | 28.4, and 31.5 for a stream whose first token came during the cut |
+
+After the heal, a stream's end followed its last token by 0.5 s (p50) and at most 3.7 s, and no request was open at the end. The slowest streams of the smaller
+side had prompts of 4,000 tokens, and were moved for balance three to seven times during their replay. Whether those moves helped was not measured.

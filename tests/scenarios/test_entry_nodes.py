@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import time
+from functools import partial
 
 import pytest
 
@@ -19,7 +20,6 @@ from tests.support.scenarios import (
     print_measurement,
     requires_network,
     verify_scenario,
-    wait_for_event,
     wait_for_tokens,
 )
 
@@ -29,9 +29,15 @@ WORKLOAD = WorkloadSpec(output_tokens=64, stream_count=8)
 
 
 def fill_disk(filler_path):
-    with filler_path.open("wb", buffering=0) as file, pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+    with filler_path.open("ab", buffering=0) as file, pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
         for _ in range(33):
             file.write(bytes(2**20))
+
+
+def keep_disk_full(entry):
+    """Return whether a write has failed. A store could continue in the space that a checkpoint has freed."""
+    fill_disk(entry.spec.data_directory / "filler")
+    return select_events(entry.read_events(), "request_log_write_failed")
 
 
 def assert_requests_are_refused(cluster, entry, duration_s):
@@ -104,7 +110,7 @@ def test_full_disks_lose_nothing_and_recover_when_space_is_freed(tmp_path, full_
         for directory in directories:
             fill_disk(directory / "filler")
         for entry in entries:
-            wait_for_event(cluster, entry, "request_log_write_failed")
+            cluster.wait_until(partial(keep_disk_full, entry), f"a failed write on {entry.log_path.stem}", timeout_s=30)
         if full_count == 1:
             wait_for_tokens(cluster, load, 1500)  # More than the open streams can produce.
         else:
