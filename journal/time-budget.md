@@ -263,10 +263,10 @@ Commit bbbe7c7 collapsed in both runs. The probe's p99 stayed under 70 ms, also 
 
 | | Open at the end | Longest gap (s) |
 |---|---|---|
-| A third cut off, 30 s after the heal | 371 | 21.5 |
+| A third cut off, and healed 30 s before the load ended | 371 | 21.5 |
 | Four entry kills 8 s apart, then a mass loss | 481 | Over 23 |
 
-One entry kill, as in all earlier runs, had hidden this: the repair of the second began before that of the first had ended. The causes are in
+One entry kill, as in all earlier runs, had hidden this. Here the gaps grew with each kill. The causes are in
 [the disk thread's wait for the GIL](request-log-speed.md#the-disk-thread-starved-for-the-gil), [the view changes](request-log-groups.md) and
 [the resume's read](takeover-attach.md).
 
@@ -307,5 +307,5 @@ The link survey ended 41 to 47 s after the start, during the warm-up, so its reg
 | Larger side | 570 | 4.9 | 5.8 | 6.7 |
 | Smaller side | 286 | 15.5 | 23.3 | 28.4, and 31.5 for a stream whose first token came during the cut |
 
-After the heal, a stream's end followed its last token by 0.5 s (p50) and at most 3.7 s, and no request was open at the end. The slowest streams of the smaller
-side had prompts of 4,000 tokens, and were moved for balance three to seven times during their replay. Whether those moves helped was not measured.
+After the heal, a stream's end followed its last token by 0.5 s (p50) and at most 3.7 s, and no request was open at the end. Two of the three slowest streams
+had prompts of 4,000 tokens, and all three were moved for balance three to eight times during their replay. Whether those moves helped was not measured.
