@@ -34,3 +34,18 @@ def test_request_is_counted_although_its_node_dies_just_after_the_decision():
         cluster.verify_request(holder, "request")
         with expect_symptom():
             assert len(cluster.world.get_events("request_finished")) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the grants of a report are only in memory")
+def test_request_is_counted_once_although_all_nodes_die_just_after_its_report():
+    with EntryCluster().start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request")
+        assert cluster.world.run_until(lambda: cluster.world.get_events("request_finished"), 5, interval_s=0)
+        entries = list(cluster.entries)
+        for entry in entries:
+            entry.process.kill()
+        restarted = [cluster.restart_entry(entry) for entry in entries]
+        cluster.world.run_for(10)
+        cluster.verify_request(restarted[1], "request")
+        with expect_symptom():
+            assert len(cluster.world.get_events("request_finished")) == 1
