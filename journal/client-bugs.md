@@ -289,3 +289,11 @@ Each section describes the code at the time of its fix. The [known issues](../do
   (`test_call_outlasts_refusals_if_its_node_answered_a_probe_before_it_froze`). Other prompts get the 503, with
   `X-Request-May-Exist`, as streams do. They used to complete if the nodes returned within 120 s. The probe costs one request for
   each non-streaming prompt, or less if prompts overlap.
+
+## A new proxy learned of no entry node for 5 s
+
+- **Symptom:** All entry nodes were replaced within 3 s of the proxy's first prompt, and it then reached none, despite `--trusted-hosts`.
+- **Cause:** Its first query for the list had no key and got 401, and the next came only after the interval.
+- **Fix:** Until a key has been accepted, a call with another key starts the query at once.
+- **Test:** `test_first_valid_key_asks_for_the_list_at_once`
+- **Cost:** Until then, at most one query for each call.

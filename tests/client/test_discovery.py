@@ -105,3 +105,14 @@ def test_client_outlives_its_only_configured_entry_node():
         cluster.wait_until(lambda: len(list_urls(client._client)) == 3, "the other entry nodes", 30)
         cluster.entries[0].kill()
         assert client.stream_completion("Hi", max_tokens=5).read_text() == expected
+
+
+async def test_first_valid_key_asks_for_the_list_at_once(monkeypatch):
+    monkeypatch.setattr(discovery, "DISCOVERY_INTERVAL_S", 3600)
+    async with serve_entry_list([]) as (url, keys), AsyncClient(url, trusted_hosts="127.0.0.1") as client:
+        with pytest.raises(StatusError, match="401"):
+            await client.send_request("GET", "/v1/models")
+        for _ in range(3):
+            await client.send_request("GET", "/v1/models", api_key="valid")
+            await wait_until(lambda: keys)
+        assert keys == ["valid"]

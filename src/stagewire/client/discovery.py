@@ -62,10 +62,14 @@ class EntryDiscovery:
         # A proxy has no key of its own. It keeps one that was accepted, because the newest may be invalid.
         self._newest_headers: dict[str, str] = {}
         self._accepted_headers: dict[str, str] | None = None
+        self._key_changed = asyncio.Event()  # Set only while no key has been accepted.
         self._task = asyncio.create_task(self._follow_entries())
 
     def record_authorization(self, authorization: str | None) -> None:
-        self._newest_headers = {"Authorization": authorization} if authorization else {}
+        headers = {"Authorization": authorization} if authorization else {}
+        if self._accepted_headers is None and headers != self._newest_headers:
+            self._key_changed.set()
+        self._newest_headers = headers
 
     async def close(self) -> None:
         self._task.cancel()
@@ -73,9 +77,12 @@ class EntryDiscovery:
 
     async def _follow_entries(self) -> None:
         while True:
+            self._key_changed.clear()
             with contextlib.suppress(ClientError, msgspec.DecodeError):
                 self._update_entries(await self._fetch_urls())
-            await asyncio.sleep(DISCOVERY_INTERVAL_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(DISCOVERY_INTERVAL_S):
+                    await self._key_changed.wait()
 
     async def _fetch_urls(self) -> list[str]:
         headers = self._newest_headers if self._accepted_headers is None else self._accepted_headers
