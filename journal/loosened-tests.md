@@ -79,7 +79,7 @@ who wrote neither. The original assertion was put back and run.
 | Loosening | Cause | Fix |
 |---|---|---|
 | `store: false` is 404 after 60.6 s, not 60.1 | Every expiry had a margin of 0.5 s for the lag of a node's group time. | The margin is deleted. The 40 random histories allow an erasure 0.1% early, and pass. An expiry can now be early by that lag: 0.1 s and a message's delay. |
-| Prompts beside three silent stores of five have an idempotency key | One without a key got 503 after 2.5 s. It has no lookup, so its write meets the silence, and its id names the group. | It moves to another group under a new id, and the first id fails if its write ever takes effect. It can run twice only if a majority has that write and the accepting node dies first, as after a 503 and a retry. |
+| Prompts beside three silent stores of five have an idempotency key | One without a key got 503 after 2.5 s. It has no lookup, so its write meets the silence, and its id names the group. | Not fixed, and now an xfail. Commit 51068ff moved it to another group under a new id, and was reverted. An independent tester (a model) found a second stored request for 19 of 811 such prompts in partitions, and 7 of those completed, one after its client's cancel. A member took the first id over before the accepting node could withdraw it. |
 | The network heals before a store whose fsyncs had failed must erase | The store dropped the tombstone, and kept the content while it was cut off. | It writes its last 10,000 failed tombstones when the disk recovers. |
 | A restored store needs `forget` if its only peer dies just after `/health` passes | The 10 s for joining counted from its start, which it had spent alone. It was healthy 40 ms before its view change. | They count from the first answer of a peer. |
 | One of three disks is full in an upgrade, not all | The import needed two writable stores to form its groups, so every old answer was 503. | Full stores may form them. |

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from stagewire.api.api_keys import KeyPolicy
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import Outcome, RequestRecord, format_owner
-from stagewire.entry.request_log.ids import GROUP_ID_LENGTH, format_request_id
 from stagewire.entry.tenancy.quotas import Quotas
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.messages import OUTPUT_RESERVE_TOKENS
@@ -356,19 +355,6 @@ def test_streams_of_a_dead_entry_node_stop_counting_before_its_report_expires(li
         cluster.entries[0].process.kill()
         cluster.world.run_for(0.5)
         assert submit_request(1).outcome is None
-
-
-async def test_prompt_that_moves_to_another_group_is_charged_once():
-    cluster = QuotaCluster(max_streams=1, max_tokens_per_minute=100)
-    service, _ = cluster._nodes[0]
-    submit_request = service.submit_request
-
-    async def submit_twice(record, *, check_quota, **options):
-        check_quota(replace(record, request_id=format_request_id(record.request_id, "f" * GROUP_ID_LENGTH)))
-        return await submit_request(record, check_quota=check_quota, **options)
-
-    service.submit_request = submit_twice
-    assert (await cluster.submit_request(0)).outcome is None
 
 
 async def test_request_whose_client_left_first_is_abandoned_before_an_older_one():

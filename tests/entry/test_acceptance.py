@@ -116,14 +116,20 @@ def test_one_faulty_store_does_not_delay_acceptance(has_groups, fault, entry_cou
             cluster.verify_request(entry, f"request-{index}")
 
 
-@pytest.mark.parametrize("is_idempotent", [False, True])
+FAILED_FIRST_WRITE = pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a prompt without a key gets 503 if its write meets a silent majority"
+)
+
+
+@pytest.mark.parametrize("is_idempotent", [pytest.param(False, marks=FAILED_FIRST_WRITE), True])
 def test_two_stores_accept_requests_when_the_other_three_are_silent(is_idempotent):
     with EntryCluster().start(entry_count=5) as cluster:
         for peer in cluster.entries[2:]:
             peer.process.kill(silent=True)
         for index in range(4):
             started_at = cluster.world.now
-            state = cluster.accept_request(cluster.entries[0], f"request-{index}", is_idempotent=is_idempotent)
+            with expect_symptom(UnavailableError):
+                state = cluster.accept_request(cluster.entries[0], f"request-{index}", is_idempotent=is_idempotent)
             assert cluster.world.now - started_at < (0.5 if index else 4.1)
             assert count_durable_copies(entry.disk for entry in cluster.entries)[state.record.request_id] == 2
         cluster.world.run_for(3)
@@ -138,22 +144,25 @@ def test_first_prompt_does_not_wait_for_a_silent_majority():
         for peer in cluster.entries[2:]:
             peer.process.kill(silent=True)
         started_at = cluster.world.now
-        cluster.accept_request(cluster.entries[0], "request")
+        cluster.accept_request(cluster.entries[0], "request", is_idempotent=True)
         with expect_symptom():
             assert cluster.world.now - started_at < 0.5
 
 
-def test_prompt_that_moved_to_another_group_runs_once_after_the_majority_returns():
+def test_prompt_without_a_key_is_written_to_only_one_group():
     with EntryCluster().start(entry_count=5) as cluster:
-        cluster.create_groups(cluster.entries[0], ["request"])
+        cluster.create_groups(cluster.entries[0], ["request", "retry"])
         for peer in cluster.entries[2:]:
             peer.process.pause()
-        state = cluster.accept_request(cluster.entries[0], "request")
+        with pytest.raises(UnavailableError) as raised:
+            cluster.accept_request(cluster.entries[0], "request")
+        assert raised.value.may_exist
+        state = cluster.accept_request(cluster.entries[0], "retry")
         for peer in cluster.entries[2:]:
             peer.process.resume()
         cluster.world.run_for(10)
         for entry in cluster.entries:
-            cluster.verify_request(entry, "request")
+            cluster.verify_request(entry, "retry")
         events = cluster.world.get_events("request_finished", status="completed")
         assert [event["request_id"] for event in events] == [state.record.request_id]
         assert cluster.count_drivers() == cluster.sum_statistic("requests_followed") == 0

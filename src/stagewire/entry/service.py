@@ -92,7 +92,6 @@ class EntryService:
 
         `record.request_id` is the key, to which the result's id adds the group.
         `check_quota` gets the final record before it takes any capacity, and refuses it by raising `OverloadedError`.
-        A second call, with another id, replaces the first.
         `requires_client` is as in `resume_request`.
         """
         self.actor.check_serving()
@@ -113,13 +112,11 @@ class EntryService:
         except UnavailableError as error:
             error.may_exist = True
             raise
-        if (stored := self._table.observe_request(location.existing)) is None:
-            try:
-                stored = await self._accept_request(record, location, is_idempotent, check_quota)
-            except UnavailableError:
-                if is_idempotent or (stored := await self._accept_elsewhere(record, location, check_quota)) is None:
-                    raise
-        request_id = stored.request_id
+        request_id = location.request_id
+        stored = self._table.observe_request(location.existing)
+        if stored is None:
+            record = replace(record, request_id=request_id, min_retention_s=self._retention_s)
+            stored = await self._accept_request(record, location, is_idempotent, check_quota)
         try:
             if (driver := self._drivers.get(request_id)) and driver.phase is Phase.RECORDED:
                 return self._resumer.attach_client(driver, resume)
@@ -129,22 +126,6 @@ class EntryService:
             error.may_exist = True
             raise
 
-    async def _accept_elsewhere(
-        self, record: RequestRecord, failed_location: Location, check_quota: Callable[[RequestRecord], None]
-    ) -> StoredRequest | None:
-        """Accept a request without an idempotency key under a new id, or return None if no other group is available.
-
-        Its write was the first call that could show the loss of a majority.
-        """
-        try:
-            location = await self.log.locate_request(record.request_id, is_idempotent=False)
-        except UnavailableError:
-            return None
-        if location.group_id == failed_location.group_id:
-            return None
-        location.may_exist = True
-        return await self._accept_request(record, location, False, check_quota)
-
     async def _accept_request(
         self,
         record: RequestRecord,
@@ -153,7 +134,6 @@ class EntryService:
         check_quota: Callable[[RequestRecord], None],
     ) -> StoredRequest:
         """Return the recorded request. Its stream starts during the write, but no client sees a token before."""
-        record = replace(record, request_id=location.request_id, min_retention_s=self._retention_s)
         try:
             if record.request_id not in self._drivers:
                 check_quota(record)

@@ -120,8 +120,6 @@ class Quotas(Generic[RequestT]):
 
         def check_quota(located_record: RequestRecord) -> None:
             nonlocal is_new, record
-            if is_new:
-                self._refund_request(record)
             record = located_record
             self._admit_request(record)
             is_new = True
@@ -139,7 +137,8 @@ class Quotas(Generic[RequestT]):
             if (charge := self._charges.get(record.request_id)) and charge.state is None:
                 charge.state = state
                 if state is None:
-                    self._refund_request(record)
+                    self._charge_tokens(record.key_name, -len(record.prompt_ids) - charge.output_count)
+                    del self._charges[record.request_id]
             if charge and (state is None or not self._clients.has_client(record)):
                 self._topic.send_report()
 
@@ -195,10 +194,6 @@ class Quotas(Generic[RequestT]):
         self._charge_tokens(name, len(record.prompt_ids))
         self._charges[record.request_id] = _Charge(record, 0)
         self._topic.send_report()
-
-    def _refund_request(self, record: RequestRecord) -> None:
-        if charge := self._charges.pop(record.request_id, None):
-            self._charge_tokens(record.key_name, -len(record.prompt_ids) - charge.output_count)
 
     def _collect_other_requests(self, record: RequestRecord) -> tuple[int, list[DetachedRequest]]:
         """Return the stream count and the requests without a client of the name of `record`, over all entry nodes."""
