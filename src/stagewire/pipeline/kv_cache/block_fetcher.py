@@ -65,6 +65,7 @@ class BlockFetcher:
     def __init__(self, context: StageContext, manager: BlockManager, finder: BlockFinder) -> None:
         self._actor = context.actor
         self._clock = context.environment.clock
+        self._fence, self._membership = context.fence, context.membership
         self._manager = manager
         self._finder = finder
         self._saved_share = 1 - context.backend.kv_bytes_per_token / context.backend.activation_bytes
@@ -134,8 +135,9 @@ class BlockFetcher:
             fetch.progress_at = self._clock.now()
             fetch.replayed_at += saved_s
             fetch.received_count += received_count
-            # A replay can be faster only if it sends fewer bytes.
-            is_slow = self._saved_share < 0 and fetch.progress_at - fetch.replayed_at > max_lag_s
+            # A replay can be faster only if it sends fewer bytes, or sends them over other links.
+            lag_s = fetch.progress_at - fetch.replayed_at
+            is_slow = lag_s > max_lag_s if self._saved_share < 0 else lag_s > MAX_FETCH_LAG_S and self._is_remote(sender)
             if is_slow or not fetch.missing_keys:
                 self._end_fetch(fetch)
             elif fetch.progress_at - fetch.reported_at >= PROGRESS_INTERVAL_S:
@@ -150,6 +152,13 @@ class BlockFetcher:
     def handle_loss(self, address: ActorAddress) -> None:
         for fetch in [fetch for fetch in self._fetches.values() if fetch.source == address]:
             self._change_source(fetch)
+
+    def _is_remote(self, source: ActorAddress) -> bool:
+        """Return whether all stages of this pipeline are at one site, and `source` is at another."""
+        members = self._fence.wiring.members if self._fence.wiring else ()
+        records = [self._membership.get_member(address.node_id) for address in (source, *members)]
+        source_site, *sites = (record.site if record else None for record in records)
+        return set(sites) == {self._membership.local_record.site} and source_site not in (None, *sites)
 
     def _change_source(self, fetch: _Fetch) -> None:
         """Continue with the other sources that have the next block. Without one, the rest is replayed."""
