@@ -31,6 +31,7 @@ class FetchProgress(EpochMessage, tag="fetch_progress"):
 
     attempt_id: str
     remaining_s: float = 0.0  # At the source's rate so far.
+    block_count: int = 0  # Pinned on the sender so far.
 
 
 class SetCopyTargets(EpochMessage, tag="set_copy_targets"):

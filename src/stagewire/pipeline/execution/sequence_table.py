@@ -204,7 +204,7 @@ class SequenceTable:
         sources = [ActorAddress(node_id, STAGE_ACTOR_ID) for node_id in source_ids]
         for source in sources:
             self._context.actor.monitor(source)
-        callbacks = partial(self._report_progress, wiring, message.spec.attempt_id), handle_end
+        callbacks = partial(self._report_progress, wiring, message.spec.attempt_id, chain), handle_end
         times = message.position_time_s, message.ring_time_s
         self._fetcher.start_fetch(chain, keys[len(chain.blocks) :], sources, *times, *callbacks, max_answer_time_s)
 
@@ -228,8 +228,8 @@ class SequenceTable:
         record = self._context.membership.get_member(node_id)
         return record is not None and not record.is_live
 
-    def _report_progress(self, wiring: Wiring, attempt_id: str, remaining_s: float) -> None:
-        progress = FetchProgress(wiring.pipeline, wiring.epoch, attempt_id, remaining_s)
+    def _report_progress(self, wiring: Wiring, attempt_id: str, chain: BlockChain, remaining_s: float) -> None:
+        progress = FetchProgress(wiring.pipeline, wiring.epoch, attempt_id, remaining_s, len(chain.blocks))
         self._context.actor.send(wiring.members[0], progress)
 
     def _report_open(self, wiring: Wiring, sequence: Sequence) -> None:

@@ -36,6 +36,7 @@ class HeadAttempt:
     has_token: bool = False
     has_end_token: bool = False
     unopened_count: int | None = None  # Stages that have not opened the sequence. None while it waits for KV.
+    opened_stages: set[ActorAddress] = field(default_factory=set)  # Those that `unopened_count` no longer includes.
     stored_prefix: tuple[int, int] | None = None  # The blocks, then the rows, that each of the other stages has.
     inherited_count: float = math.inf  # The blocks that other requests have computed, on each of those stages.
     start_position: int = 0

@@ -185,8 +185,9 @@ class HeadAttemptTable:
 
     def handle_opened(self, sender: ActorAddress, message: SequenceOpened) -> None:
         attempt = self.attempts.get(message.attempt_id)
-        if attempt is None or not attempt.unopened_count:
+        if attempt is None or not attempt.unopened_count or sender in attempt.opened_stages:
             return
+        attempt.opened_stages.add(sender)
         block_count, row_count = attempt.stored_prefix or (message.block_count, message.row_count)
         row_count = min(row_count, message.row_count) if block_count == message.block_count else 0
         attempt.stored_prefix = min(block_count, message.block_count), row_count
@@ -208,8 +209,14 @@ class HeadAttemptTable:
             self.batcher.send_batches()
 
     def handle_fetch_progress(self, sender: ActorAddress, message: FetchProgress) -> None:
-        if attempt := self.attempts.get(message.attempt_id):
-            attempt.fetched_at, attempt.fetch_times[sender] = self._clock.now(), message.remaining_s
+        """Blocks beyond another stage's prefix are computed again, so the attempt does not wait for their fetch."""
+        attempt = self.attempts.get(message.attempt_id)
+        if attempt is None or sender in attempt.opened_stages:
+            return
+        attempt.fetched_at, attempt.fetch_times[sender] = self._clock.now(), message.remaining_s
+        if attempt.stored_prefix is not None and message.block_count > attempt.stored_prefix[0]:
+            opened = SequenceOpened(message.pipeline, message.epoch, message.attempt_id, message.block_count, 0)
+            self.handle_opened(sender, opened)
 
     def handle_failed(self, sender: ActorAddress, message: SequenceFailed) -> None:
         if attempt := self.attempts.get(message.attempt_id):

@@ -137,7 +137,8 @@ class BlockFetcher:
             fetch.received_count += received_count
             # A replay can be faster only if it sends fewer bytes, or sends them over other links.
             lag_s = fetch.progress_at - fetch.replayed_at
-            is_slow = lag_s > max_lag_s if self._saved_share < 0 else lag_s > MAX_FETCH_LAG_S and self._is_remote(sender)
+            is_slow = self._saved_share < 0 and lag_s > max_lag_s
+            is_slow = is_slow or (lag_s > MAX_FETCH_LAG_S and self._is_remote(sender))
             if is_slow or not fetch.missing_keys:
                 self._end_fetch(fetch)
             elif fetch.progress_at - fetch.reported_at >= PROGRESS_INTERVAL_S:
