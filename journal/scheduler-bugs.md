@@ -492,3 +492,31 @@ and refilling the ring 2 s. About 4 s of the opening are one stage's wait for th
   moves of inputs, and in two after. So the test's limit of 7 had held only for its seed.
 - **Probable cause:** A stream moves only while two pipelines are less crowded than its own, which is how a mass loss is told from a single fault.
 - **Test:** `test_no_pipeline_keeps_two_streams_above_the_mean_after_a_mass_loss` (`xfail`) has that limit. The former test now allows 8.
+
+## Long streams waited for fetches between sites (partly open)
+
+- **Found by:** 60 machines in three sites, with 2 Gbit/s for each pair of sites, 8 stages, and rows and activations of 8 KiB. After three kills and the
+  loss of a site, streams of 73,000, 143,000 and 102,000 tokens paused for 82, 92 and over 120 s. All had restarted on one pipeline.
+- **Bound:** A whole context takes 19, 37 and 27 s on an otherwise idle link between sites, or 83 s for all three. Stage 0 replayed about 6,000 positions a
+  second, which is 12, 24 and 17 s. So only replays on separate pipelines are all in time. On one pipeline they take 53 s.
+- **Evidence:** That pipeline's stage 0 computed little for most of each pause. The longest stream moved to an empty pipeline at another site, which
+  computed nothing of it for over 30 s, and then about its whole length. The logs name no standby and no fetch, so which blocks survived where is unknown.
+- **Test:** `tests/pipeline/test_remote_fetch.py`, with 4,300 tokens, two stages and a replay of 17 s. The times are virtual, from one run each.
+
+| Cause | Fix | Before | After |
+|---|---|---|---|
+| A slow fetch was abandoned only if rows were larger than activations. But a replay within a site does not use the link between sites, and routing already assumed the faster of the two. | A pipeline within one site abandons a fetch from another that is 5 s behind a replay. | 81.6 s | 24.2 s |
+| An attempt waited for every stage's fetch, although another stage had already reported a shorter prefix. | `FetchProgress` has the block count, and a stage that has passed the shortest prefix counts as opened. | 35.5 s | 18.6 s |
+
+With both fixes, two streams that lose the same stages, which restart empty after 12 s:
+
+| One fetch alone (s) | 10 | 20 | 27 | 40 | 80 |
+|---|---|---|---|---|---|
+| Pauses before (s) | 11, 22 | 22, 42 | 29, 57 | 42, 84 | 83, 166 |
+| Pauses after (s) | 11, 22 | 22, 42 | 28, 58 | 44, 58 | 27, 37 |
+
+- **Open:** `test_two_streams_whose_blocks_are_at_another_site_resume_in_time` (`xfail`) is the case of 27 s. One stream could fetch while the other replays,
+  which takes about 29 s. Instead, all fetches from one source share one decision. The second stream then leaves the queue for its restarted pipeline, and
+  fetches again. The case of 40 s has six such moves, and had none before.
+- **Not covered:** The simulator limits each host, and not a pair of sites, so copies and fetches of other stages do not compete there. The fixes have not
+  run on real machines.
