@@ -9,7 +9,7 @@ A file describes the code at the time it was written, so its paths and figures m
 - [The fault gap](fault-gap.md)
 - [From 29 to 980 machines](scale.md)
 - [The cost-based scheduler on 496 machines](fleet.md)
-- [Every run against the targets of 0.3.0](targets.md)
+- [Runs against the targets](targets.md)
 - [The baseline](baseline.md)
 - [One hour of churn](soak.md)
 - [Review against the invariants and the dependencies](dependency-review.md)

@@ -1,4 +1,6 @@
-# Every run against the targets of 0.3.0
+# Runs against the targets
+
+The last three sections cover later releases, and the others 0.3.0.
 
 `benchmarks/targets.py`, on fresh 32-core AMD EPYC virtual machines unless a series says "shared". OLD is d8d7149 under the same
 harness. Columns: cores, first token p50/p99 in ms, tokens/s, share of the roofline, share of 429s, and the case's own figure. Gaps
@@ -159,3 +161,73 @@ positions a second. This is not fixed. A lead is to price unconfirmed pipelines 
 
 It is partly a regression. On the same cores, d8d7149 passed `kill` and `silent-loss`, at 95 and 127 tokens/s against 51 and
 39, and refused 85 to 88% of the requests against 29 to 44%. It failed `random-cut`, with first tokens of up to 88 s.
+
+## Development versions of 0.4.0
+
+These runs alternated with 0.3.0, and had 7 faults, or 3 slow stages, or one mass fault. All passed `verify`. Their gaps cover a touched stream's whole life, and
+a cell is a median, with the range of three runs in brackets. The targets for fault gaps also ask for a p99 first token within 1.5 times the fault-free one.
+
+| Fault | Target (ms) | Fault gap (ms) | First token p99 (s) | Tokens/s | The same three in 0.3.0 |
+|---|---|---|---|---|---|
+| Drain | 170 | 170 (150-189) | **2.1** | 1,399 | 220; 1.5; 1,336 |
+| Rolling replacement | 170 | 167 (156-181) | 1.6 | 1,475 | 232; 2.4; 1,358 |
+| Silent loss | 270 | 260 (243-305) | **2.9** | 1,328 | 304; 2.5; 1,266 |
+| Pause | 270 | **273** (258-319) | **1.7** | 1,299 | 328; 1.5; 1,297 |
+| One-way cut | 270 | **326** (305-2,637) | **2.2** | 1,292 | 359; 2.8; 1,226 |
+| Hung stage | 270 | **319** (295-344) | **2.2** | 1,214 | 399; 2.5; 1,216 |
+| Entry node lost silently | 350 | **496** (489-510) | 1.6 | 1,415 | 530; 1.7; 1,337 |
+| A stage is 10 times slower | 1,500 | 905 (883-954) | 1.4 | 1,271 | |
+| A stage stutters | 1,500 | 462 (450-474) | 1.5 | 1,397 | |
+| 10% of the stages and an entry node vanish | 500 | 450 (402-456) | 1.6 | 1,176 | 774; 2.2; 1,177 |
+| 2 of 6 pipelines cut off for 60 s, on 16 cores | 2,000 | **2,004** (1,703-2,082) | **3.1** | 970 | |
+
+After the warm-up, only the table's last two cases refuse prompts: 8% (7% in 0.3.0) and 0.7%. Streams of a slow or stuttering stage have
+the normal token time again after 3.4 and 3.5 s (p99; target 5 s). In a single pipeline, a spare replaces a stage that is
+20 times slower after 7.0 s (6.4-7.6; target 15 s).
+
+Beside the bursts of `mixed`, on 4 pipelines, `chat` users get their first token in 0.37 s (p50) and 3.6 s (p99), against
+0.47 and 3.7 s in 0.3.0.
+
+## d96573b against 0.4.3
+
+Three alternating runs, which all passed `verify`.
+
+| | Target | Measured | 0.4.3 |
+|---|---|---|---|
+| `chat`: tokens/s | | 1,480; 1,482; 1,481 | 1,501; 1,499; 1,506 |
+| First token, p50 (ms) | 170 | **303; 287; 258** | 314; 289; 279 |
+| First token, p99 (ms) | 600 | **919; 1,017; 1,205** | 1,204; 967; 1,102 |
+| p99 of each stream's longest gap (ms) | 150 | **204; 173; 166** | 170; 164; 149 |
+| CPU time for each hop (µs) | 0.65 of 0.4.3's | **248; 241; 226** | 264; 233; 234 |
+| Fault gap of `kill` (ms) | 170 | **194; 209; 173** | 212; 180; 190 |
+| Fault gap of `entry-kill` (ms) | 180 | **264; 352; 276** | 306; 430; 380 |
+
+In the same period, `entry_cpu.py` gave 399, 425 and 442 µs for each token, on a shared machine with half of the CPU time stolen.
+
+## 74a2bd8 against 0.4.3
+
+[The manual](../docs/performance.md#one-machine) has the main figures. Steal time was under 1%. The last seven cases ran on a second
+virtual machine, without 0.4.3. These are the figures that the manual omits, for seeds 9101 to 9103. "Other gap" is the p99 of the touched
+streams' longest gaps outside the fault windows.
+
+| Case | Fault gap, p50 (ms) | Other gap (ms) | First token, p50 (ms) |
+|---|---|---|---|
+| `kill` | 134; 128; 134 | 232; 247; 259 | 299; 282; 303 |
+| 0.4.3 | 118; 128; 126 | 181; 200; 181 | 278; 286; 347 |
+| `entry-kill` | 212; 152; 233 | 373; 215; 226 | 277; 281; 295 |
+| 0.4.3 | 255; 253; 282 | 173; 172; 214 | 290; 298; 303 |
+| `entry-silent-loss` | 253; 237; 306 | 395; 272; 266 | 295; 287; 333 |
+| 0.4.3 | 387; 282; 365 | 402; 207; 186 | 357; 353; 356 |
+| `drain` | 109; 113; 115 | 303; 286; 227 | 329; 290; 341 |
+| `rolling` | 116; 117; 119 | 368; 347; 265 | 307; 302; 280 |
+| `silent-loss` | 228; 217; 220 | 454; 274; 263 | 355; 304; 330 |
+| `pause` | 219; 225; 224 | 362; 377; 272 | 294; 261; 288 |
+| `one-way-cut` | 221; 223; 220 | 250; 190; 195 | 331; 310; 289 |
+| `forward-hang` | 210; 205; 212 | 273; 278; 288 | 314; 320; 326 |
+| `mass-loss` | 270; 292; 258 | 287; 492; 439 | 308; 326; 315 |
+
+- Worse than 0.4.3 in every pair: `chat` makes 1.1 to 2.3% fewer tokens/s, and its median longest gap is 16 to 19 ms longer. The other gap is
+  longer in eight of nine pairs. The causes were not traced.
+- A stage fault case touches under 100 streams, so its p99 is its maximum. The p90 of `pause` is 253 to 266 ms, and that of `one-way-cut` 246 to
+  263 ms. Their gaps of 603 and 573 ms were not traced.
+- `entry_cpu.py` served 11,476 to 11,542 tokens/s with no error.
