@@ -8,6 +8,7 @@ from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.head.attempt import HeadAttempt, Reader
 from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
+from stagewire.pipeline.head.prefix_order import PrefixOrder
 from stagewire.pipeline.head.readers import ReaderTable, build_attachment
 from stagewire.pipeline.head.shared_prefixes import (
     can_share_prefix,
@@ -86,6 +87,7 @@ class HeadAttemptTable:
         self._archive = archive
         self._max_running_count = min(DECODE_WINDOW_BYTES // context.backend.activation_bytes, MAX_RUNNING_ATTEMPTS)
         self._waiting: list[HeadAttempt] = []  # For KV capacity.
+        self._prefix_order = PrefixOrder()
 
     def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
         spec, now = request.spec, self._clock.now()
@@ -97,8 +99,10 @@ class HeadAttemptTable:
             self.batcher.send_batches()
             return
         attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.priority, request.is_preemptible)
-        find_base(attempt, self.attempts.values())
+        self._prefix_order.add_attempt(attempt)
+        find_base(attempt, self._prefix_order)
         if request.limits is not None and not self._can_admit(attempt, request.limits):
+            self._prefix_order.remove_attempt(attempt)
             self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
             return
         self.attempts[spec.attempt_id] = attempt
@@ -345,7 +349,8 @@ class HeadAttemptTable:
         while self._waiting:
             if (attempt := self._choose_waiting_attempt()) is None:
                 return
-            find_base(attempt, self._list_running_attempts())  # Another may have started its prefix meanwhile.
+            # Another may have started its prefix meanwhile.
+            find_base(attempt, self._prefix_order, must_be_started=True)
             if is_waiting_for_base(attempt):
                 continue
             if not self._has_room(attempt):
@@ -440,6 +445,7 @@ class HeadAttemptTable:
     def _remove_attempt(self, attempt: HeadAttempt, *, is_finished: bool = False) -> None:
         spec, wiring, attempt.is_closed = attempt.spec, self._wiring, True
         del self.attempts[spec.attempt_id]
+        self._prefix_order.remove_attempt(attempt)
         remove_base(attempt, self.attempts.values())
         if is_finished and attempt.has_token:  # Its lifetime starts now, and its standbys may have changed.
             self._announce_prefix(attempt)

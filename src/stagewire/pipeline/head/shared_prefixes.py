@@ -6,10 +6,9 @@ attempt has started too, and never depends on it, so the attempts form a forest.
 
 from collections.abc import Callable, Collection, Iterable
 
-import numpy as np
-
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.head.prefix_order import PrefixOrder
 from stagewire.pipeline.messages import MIN_COSTLY_POSITIONS
 
 
@@ -18,18 +17,28 @@ def can_share_prefix(attempt: HeadAttempt) -> bool:
     return attempt.spec.input_count > MIN_COSTLY_POSITIONS and not (attempt.spec.is_isolated or attempt.may_crash_stage)
 
 
-def find_base(attempt: HeadAttempt, others: Iterable[HeadAttempt]) -> None:
-    """Prefer one of `others` for which the unopened `attempt` would wait, then the longest prefix, then the oldest."""
-    if can_share_prefix(attempt):
-        others = (item for item in others if item.spec.cache_namespace == attempt.spec.cache_namespace)
-        counts = ((item, _count_common_positions(attempt, item)) for item in others if can_share_prefix(item))
-        candidates = [(item, count) for item, count in counts if count >= MIN_COSTLY_POSITIONS]
-        best = max(candidates, key=lambda item: (_should_wait(attempt, *item), item[1]), default=(None, 0))
-        attempt.set_base(*best)
-        if (base := attempt.base) and is_waiting_for_base(attempt):
-            base.awaited_count = max(base.awaited_count, attempt.shared_count)
-    else:
-        attempt.set_base(None, 0)
+def find_base(attempt: HeadAttempt, order: PrefixOrder, *, must_be_started: bool = False) -> None:
+    """Set the base of the unopened `attempt`. It waits for no positions that another attempt has already computed.
+
+    Prefer an attempt that has the shared positions or for which `attempt` would wait, then the longest prefix, then
+    one that has those positions, then the oldest.
+    """
+    best_rank, best = (False, 0, 0.0), None
+    for other, common_count in order.iterate_neighbors(attempt) if can_share_prefix(attempt) else ():
+        # In whole blocks, without the last position of `attempt`, whose output it needs.
+        count = min(common_count, attempt.spec.input_count - 1) // BLOCK_POSITIONS * BLOCK_POSITIONS
+        if (True, count) < best_rank[:2]:
+            break
+        if (must_be_started and other.unopened_count is None) or not can_share_prefix(other):
+            continue
+        if _has_computed(other, count):
+            best_rank, best = (True, count, 0.0), other
+            break
+        if (rank := (_should_wait(attempt, other, count), count, -other.opened_at)) > best_rank:
+            best_rank, best = rank, other
+    attempt.set_base(best, best_rank[1])
+    if best is not None and is_waiting_for_base(attempt):
+        best.awaited_count = max(best.awaited_count, attempt.shared_count)
 
 
 def is_waiting_for_base(attempt: HeadAttempt) -> bool:
@@ -65,12 +74,8 @@ def _should_wait(attempt: HeadAttempt, base: HeadAttempt, shared_count: int) -> 
     """It waits until `base` has computed the shared positions, if the deadline of `base` suits it too."""
     if (base.priority, base.is_replay) < (attempt.priority, attempt.is_replay):
         return False
-    return base.unopened_count != 0 or base.processed_position < shared_count
+    return not _has_computed(base, shared_count)
 
 
-def _count_common_positions(attempt: HeadAttempt, other: HeadAttempt) -> int:
-    """Return them in whole blocks, without the last position of `attempt`, whose output it needs."""
-    count = min(attempt.spec.input_count - 1, other.spec.input_count)
-    first, second = (np.frombuffer(item.spec.packed_token_ids, np.uint32, count) for item in (attempt, other))
-    index = int((differences := first != second).argmax())
-    return (index if differences[index] else count) // BLOCK_POSITIONS * BLOCK_POSITIONS
+def _has_computed(attempt: HeadAttempt, position_count: int) -> bool:
+    return attempt.unopened_count == 0 and attempt.processed_position >= position_count
