@@ -3,8 +3,8 @@
 import enum
 
 # This release speaks every version from MIN_PROTOCOL_VERSION to PROTOCOL_VERSION. docs/membership.md has the rules.
-PROTOCOL_VERSION = 8
-MIN_PROTOCOL_VERSION = 8
+PROTOCOL_VERSION = 9
+MIN_PROTOCOL_VERSION = 9
 VERSION_RANGE = bytes((PROTOCOL_VERSION, MIN_PROTOCOL_VERSION))  # Part of every datagram and every hello.
 
 
