@@ -23,3 +23,4 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     delivered_count: int = 0  # The most tokens that any client has received.
     attempts: AttemptSummary | None = None
     epoch: int | None = None  # Of `pipeline`, while an attempt runs there.
+    is_preempted: bool = False  # It has no client, and waits for idle stages.

@@ -1,12 +1,16 @@
 """Requests whose clients have left are of the lowest class. None can be refused, so the excess waits here (S2)."""
 
-from collections.abc import Iterable
+import heapq
+from collections import Counter
+from collections.abc import Collection, Iterable
 
+from stagewire.entry.errors import ABANDONED
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.recovery import Action
 from stagewire.entry.scheduler.stream import Stream, StreamState
 from stagewire.entry.tenancy.abandonment import DetachedRequest, select_abandoned_ids
+from stagewire.entry.tenancy.fair_share import UsageTable
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 
 
@@ -28,8 +32,32 @@ def decide_preemptions(streams: list[Stream], now: float) -> list[tuple[Stream, 
     return [(stream, Action.PREEMPT) for stream in excess if now - stream.detached_since > settings.RECONNECT_TIME_S]
 
 
-def select_abandoned(streams: Iterable[Stream], record: RequestRecord, detached_count: int, now: float) -> list[Stream]:
-    """Make room for the new request `record`, whose user has `detached_count` requests without a client."""
+def abandon_excess(streams: Collection[Stream], record: RequestRecord, usage: UsageTable, now: float) -> None:
+    """Make room for the new request `record` among the requests without a client, of its user and of this node."""
+    for stream in _select_user_excess(streams, record, usage.get_user_usage(record).detached_count, now):
+        stream.fail(ABANDONED, f"its user had {settings.MAX_DETACHED_PER_USER} unfinished requests without a client")
+    if usage.total.detached_count >= (limit := settings.MAX_DETACHED_PER_NODE):
+        for stream in _select_node_excess(streams, now):
+            stream.fail(ABANDONED, f"its entry node had {limit} unfinished requests without a client")
+
+
+def _select_node_excess(streams: Iterable[Stream], now: float) -> list[Stream]:
+    """A key's requests age in proportion to their number, so one key's flood does not displace another's requests."""
+    detached = [stream for stream in streams if stream.is_detached and not stream.is_recently_orphaned(now)]
+    key_counts = Counter(stream.record.principal for stream in detached)
+    candidates = (
+        stream
+        for stream in detached
+        if now - stream.detached_since > settings.MIN_DETACHED_TIME_S and not stream.is_awaited
+    )
+    return heapq.nlargest(
+        len(detached) + 1 - settings.MAX_DETACHED_PER_NODE,
+        candidates,
+        key=lambda stream: (now - stream.detached_since) * key_counts[stream.record.principal] / stream.record.weight,
+    )
+
+
+def _select_user_excess(streams: Iterable[Stream], record: RequestRecord, detached_count: int, now: float) -> list[Stream]:
     if (excess_count := detached_count + 1 - settings.MAX_DETACHED_PER_USER) <= 0:
         return []
     detached = {

@@ -9,13 +9,12 @@ from typing import Any
 from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.errors import ABANDONED
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler import recovery, settings
 from stagewire.entry.scheduler.attempt_history import list_mass_losses
 from stagewire.entry.scheduler.attempts import AttemptTable
 from stagewire.entry.scheduler.backpressure import IterationProbe
-from stagewire.entry.scheduler.detached import decide_preemptions, select_abandoned
+from stagewire.entry.scheduler.detached import abandon_excess, decide_preemptions
 from stagewire.entry.scheduler.locations import LocationIndex
 from stagewire.entry.scheduler.model_pool import ModelPool, NodeState, OutageCostTable
 from stagewire.entry.scheduler.models import ServedModel
@@ -110,15 +109,14 @@ class Dispatcher(Actor):
     ) -> Stream:
         stream = self._reserved_streams.pop(record.request_id, None)
         if stream is not None and stream.record is record:  # Another submission of the id may have reserved it.
-            detached_count = self._node.usage.get_user_usage(record).detached_count
-            for other in select_abandoned(self.streams, record, detached_count, self._clock.now()):
-                limit = settings.MAX_DETACHED_PER_USER
-                other.fail(ABANDONED, f"its user had {limit} unfinished requests without a client")
+            abandon_excess(self.streams, record, self._node.usage, self._clock.now())
             if stream.attempt is not None:
                 self._table.record_start(stream.attempt)
         else:
             stream = self._create_stream(record, token_ids, checkpoint)
         stream.accept(listener, stall_timer)
+        if checkpoint.is_preempted and stream.check_client(self._clock.now()):
+            stream.preempt()
         if len(token_ids) >= record.sampling.max_tokens:
             self.call_later(0, stream.check_length)
         else:

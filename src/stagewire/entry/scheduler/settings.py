@@ -90,6 +90,9 @@ MAX_DEFERRAL_S = 2.0  # For each rank, while those attempts have no token.
 # Requests without a client
 RECONNECT_TIME_S = 2.0  # A stream keeps its attempt for this long, in case its client resumes.
 MAX_DETACHED_PER_USER = 128  # On one entry node.
+# For all users. Each costs its group about as much CPU time as a stream without its tokens.
+MAX_DETACHED_PER_NODE = 512
+MIN_DETACHED_TIME_S = 10.0  # For which that limit spares a request, because many clients may lose one connection.
 
 # A change of model
 MAX_FIRST_TOKEN_RATIO = 2.0  # `[model]` is full once its first token takes this multiple of `[previous_model]`'s.

@@ -368,6 +368,7 @@ class Stream:
             self._checkpoint,
             pipeline=self.pipeline,
             epoch=self.attempt.view.status.epoch if self.attempt else self._checkpoint.epoch,
+            is_preempted=self.state is StreamState.PREEMPTED,
             stalled_s=self.stall_timer.stalled_s,
             waited_s=max(0.0, self._checked_at - self.waiting_since),
             attempts=self.history.create_summary(len(self.token_ids)),
