@@ -1,6 +1,5 @@
 """The work for requests with one long prefix grows with their number, and none waits for computed positions."""
 
-import os
 import random
 from types import SimpleNamespace
 
@@ -16,6 +15,10 @@ from tests.support.conversations import CONFIG, Conversation
 SUBAGENT_COUNT = 12
 
 
+def count_common_items(first, second):
+    return max(count for count in range(min(len(first), len(second)) + 1) if first[:count] == second[:count])
+
+
 def test_neighbors_equal_those_of_pairwise_comparisons():
     generator, order, attempts = random.Random(0), PrefixOrder(), []
     for index in range(120):
@@ -29,7 +32,7 @@ def test_neighbors_equal_those_of_pairwise_comparisons():
             other.index: MIN_COSTLY_POSITIONS - 2 + count
             for other in attempts
             if other.spec.cache_namespace == spec.cache_namespace
-            and (count := len(os.path.commonprefix([suffix, other.suffix]))) >= 2
+            and (count := count_common_items(suffix, other.suffix)) >= 2
         }
         neighbors = [(other.index, count) for other, count in order.iterate_neighbors(attempt)]
         assert dict(neighbors) == expected

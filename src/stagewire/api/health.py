@@ -14,11 +14,13 @@ FAILED_RELOADS_TAG = "failed_reloads"  # The secrets whose last reload failed, s
 SEEDS_GONE_TAG = "seeds_gone"  # Present while none of the node's configured seeds is alive.
 
 MAX_LISTED_PIPELINES = 8
+REPAIR_REASON = "request_log_repairing"  # One entry node gives it for the cluster, if it has no other reason.
 
 _EXPLANATIONS = {
     "draining": "This node is handing over its work and will stop.",
     "insufficient_entry_nodes": "Fewer than 2 entry nodes can record a request, so new prompts are refused.",
     "entry_node_syncing": "This entry node has not learned the groups of the request log yet.",
+    REPAIR_REASON: "This node serves, but stored requests are being copied. Stop no entry node until this ends.",
     "model_retiring": "The last pipeline is draining, so new prompts are refused.",
     "no_pipeline_ready": "No pipeline is ready.",
 }

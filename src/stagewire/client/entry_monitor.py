@@ -24,6 +24,7 @@ from urllib.parse import urlsplit
 import aiohttp
 import msgspec
 
+from stagewire.api.health import REPAIR_REASON
 from stagewire.client.resume_queue import ResumeQueue
 
 MONITOR_INTERVAL_S = 0.02  # Also the shortest silence that causes a probe.
@@ -59,6 +60,7 @@ class Health(enum.IntEnum):
 
 
 class _HealthBody(msgspec.Struct):
+    reason: str = ""
     pipeline_status: str = ""
 
 
@@ -68,8 +70,9 @@ def parse_health(status: int, body: bytes) -> Health:
     if status in GATEWAY_STATUSES:
         return Health.UNREACHABLE
     with contextlib.suppress(msgspec.DecodeError, UnicodeError):
-        if msgspec.json.decode(body, type=_HealthBody).pipeline_status == "ready":
-            return Health.RESUME_ONLY
+        health = msgspec.json.decode(body, type=_HealthBody)
+        if health.pipeline_status == "ready":  # A node that only reports a repair serves as well as the others.
+            return Health.HEALTHY if health.reason == REPAIR_REASON else Health.RESUME_ONLY
     return Health.UNHEALTHY
 
 

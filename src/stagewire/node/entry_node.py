@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
-from stagewire.api.health import build_health_body
+from stagewire.api.health import REPAIR_REASON, build_health_body
 from stagewire.config import Config
 from stagewire.entry.drain import EntryDrain
 from stagewire.entry.request_log.disk import Disk
@@ -95,7 +95,8 @@ class EntryNode(Node):
         return reply
 
     def check_health(self) -> str | None:
-        return self.service.check_health() or (None if self.model_selector.rank_models(1) else "model_retiring")
+        reason = self.service.check_health() or (None if self.model_selector.rank_models(1) else "model_retiring")
+        return reason or (REPAIR_REASON if self.service.log.readiness.reports_repair() else None)
 
     def describe_health(self) -> dict[str, str]:
         return build_health_body(self.check_health(), self.dispatcher.describe_pipelines)

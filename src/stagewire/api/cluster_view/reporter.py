@@ -23,6 +23,7 @@ from stagewire.api.cluster_view.size_file import SavedSize, SizeFile
 from stagewire.api.cluster_view.slow_nodes import SlowNodeMonitor
 from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, ModelView, Problem, StoreProblem
 from stagewire.api.context import ApiContext
+from stagewire.api.health import REPAIR_REASON
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.metrics import METRIC_PREFIX
 from stagewire.entry.scheduler.pipeline_view import PipelineView
@@ -106,7 +107,7 @@ class ClusterReporter(Collector):
 
     def describe_cluster(self) -> ClusterView:
         context, reports = self._context, self._topic.get_peer_reports()
-        health_reason, pipelines = context.check_health(), context.dispatcher.describe_pipelines()
+        health_reason, pipelines = self._check_service(), context.dispatcher.describe_pipelines()
         self._record_pipeline_count(sum(pipeline.state in ("ready", "other_model") for pipeline in pipelines))
         health_reasons = {node_id: report.health_reason for node_id, report in reports.items()}
         health_reasons[self._environment.node_id] = health_reason
@@ -205,7 +206,7 @@ class ClusterReporter(Collector):
         self.history.append(self._sum_activities(list(activities.values())))
         self._slow_nodes.review_nodes(views, {node_id: item.stall_share for node_id, item in activities.items()})
         self._draft_sampler.record_views(views, clock.now())
-        health_reason = self._context.check_health()
+        health_reason = self._check_service()
         peaks = {role: expected.get_peak(clock.now()) for role, expected in self._expected_counts.items()}
         if self._size_file is not None and self._has_adopted_peaks:
             self._size_file.save_size(SavedSize(clock.get_unix_time(), peaks, self._applied_size))
@@ -247,6 +248,10 @@ class ClusterReporter(Collector):
             for role, peak in peaks.items():
                 self._expected_counts[role].adopt_peak(peak, clock.now())
         self._has_adopted_peaks = True
+
+    def _check_service(self) -> str | None:
+        """A repair is a problem of the stores, during which this node serves."""
+        return None if (reason := self._context.check_health()) == REPAIR_REASON else reason
 
     def _find_store_problem(self) -> StoreProblem | None:
         statistics = self._context.get_statistics()

@@ -52,6 +52,7 @@ class Peer:
     status: StoreStatus = field(default_factory=lambda: StoreStatus("", 0, False, False, ""))
     round_trip_s: float = MAX_ROUND_TRIP_S
     status_asked_at: float = 0.0  # `status` is no older than this.
+    started_at: float = 0.0  # Unix seconds, by its own clock.
     is_new: bool = True  # No call for its status has ended yet.
     status_requested: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -91,7 +92,7 @@ class StoreDirectory:
         self._old_roster = old_roster
         self._clock = actor.system.environment.clock
         self._started_at = self._clock.now()
-        self._started_unix_time = self._clock.get_unix_time()
+        self.local_peer.started_at = self._clock.get_unix_time()
         self.drain_started_at = math.inf
         self.first_contact_at = math.inf  # When another store first answered.
         self._may_return = False
@@ -205,7 +206,7 @@ class StoreDirectory:
             peer.status_requested.set()
         views = self._views.list_differing_views(request.shard_digests)
         old_roster = self._old_roster.get_differing_state(request.old_roster_digest)
-        return StatusReply(self.local_peer.status, self.uptime_s, self._started_unix_time, views, old_roster)
+        return StatusReply(self.local_peer.status, self.uptime_s, self.local_peer.started_at, views, old_roster)
 
     def report_failed_call(self, peer: Peer, sent_at: float) -> bool:
         """Return whether it counts. It does not if this node has stalled since, so that the reply may be unread."""
@@ -291,7 +292,7 @@ class StoreDirectory:
         reply = await self._actor.call(peer.log_address, request, StatusReply, self.get_call_timeout_s(peer))
         # The minimum, since a sample includes the peer's queue. The estimate rises slowly if the link slows down.
         peer.round_trip_s = min(self._clock.now() - sent_at, 2 * peer.round_trip_s + 0.02, MAX_ROUND_TRIP_S)
-        store_id = reply.status.store_id
+        store_id, peer.started_at = reply.status.store_id, reply.started_at
         self._views.learn_views(reply.views, store_id)
         if reply.old_roster is not None:
             self._old_roster.merge_state(reply.old_roster)
@@ -311,7 +312,7 @@ class StoreDirectory:
         equal_uptime_at = self._started_at + reply.uptime_s
         is_later = equal_uptime_at > sent_at
         if sent_at <= equal_uptime_at <= self._clock.now():
-            is_later = (self._started_unix_time, self.local_peer.node_id) > (reply.started_at, peer.node_id)
+            is_later = (self.local_peer.started_at, self.local_peer.node_id) > (reply.started_at, peer.node_id)
         if is_later and not (failure := self._actor.system.failure).done():
             message = (
                 f"the data directory is a copy of store {reply.status.store_id}, which runs at {peer.address}; "

@@ -46,6 +46,15 @@ def create_unavailable_error(message: str) -> UnavailableError:
     return UnavailableError("insufficient_entry_nodes", message)
 
 
+def check_copy_count(view: View) -> None:
+    """A restore or a loss of the only member's disk would undo a cancel or a DELETE, which no replay repeats."""
+    if 0 < len(view.members) < MIN_STORE_COUNT:
+        raise create_unavailable_error(
+            f"a cancel or a DELETE must be recorded on {MIN_STORE_COUNT} entry nodes, but group {view.group_id} of the "
+            "request log has only one; start another entry node"
+        )
+
+
 class Proposer:
     """Each method raises `UnavailableError` without a majority. A retired group has only absent registers."""
 
@@ -93,11 +102,17 @@ class Proposer:
         *,
         is_creation: bool = False,
         owned: tuple[OwnedBallot, Value | None] | None = None,
+        needs_copy: bool = False,
     ) -> Result:
-        """Apply `change_value` unless the value has an outcome. `owned` has a ballot and its value."""
+        """Apply `change_value` unless the value has an outcome. `owned` has a ballot and its value.
+
+        With `needs_copy`, a view of one member refuses.
+        """
 
         async def update(view: View, counter: int) -> Result:
             nonlocal owned
+            if needs_copy:
+                check_copy_count(view)
             if is_creation and not self._context.groups.can_accept_requests(view):
                 if self._context.groups.has_majority(view):
                     raise create_unavailable_error(self._context.groups.describe_group(view).message)
@@ -110,7 +125,11 @@ class Proposer:
         return await self._retry(group_id, update)
 
     async def write_tombstone(self, group_id: str, key: str, tombstone: Value) -> None:
-        await self._retry(group_id, lambda view, _: self._publish_value(view, key, tombstone, ()))
+        async def publish(view: View, counter: int) -> Result:
+            check_copy_count(view)
+            return await self._publish_value(view, key, tombstone, ())
+
+        await self._retry(group_id, publish)
 
     async def _retry(self, group_id: str, attempt: Callable[[View, int], Awaitable[Result]]) -> Result:
         context = self._context
@@ -163,7 +182,10 @@ class Proposer:
         if result := await self._confirm_decision(view, key, registers):
             return result
         latest = max(registers.values(), key=lambda register: (register.ballot, register.value is not None))
-        value = latest.value if latest.state == RowState.PROPOSED else change_value(latest.value)
+        if latest.value and latest.state == RowState.PROPOSED:
+            value: Value | None = self._context.renew_expiry(view.group_id, latest.value)
+        else:
+            value = change_value(latest.value)
         if value is None and is_creation and not any(register.value for register in registers.values()):
             return Result(None, owned_ballot=OwnedBallot(view.view_id, ballot))
         return await self._accept_value(view, key, ballot, value, is_creation)

@@ -1,7 +1,6 @@
 """The replicated log of accepted requests, as the rest of an entry node uses it. docs/request-log.md has the rules."""
 
 import asyncio
-import math
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -25,12 +24,13 @@ from stagewire.entry.request_log.interface import (
     StoreId,
 )
 from stagewire.entry.request_log.large_calls import LargeCallActor
-from stagewire.entry.request_log.locator import GROUP_TIMEOUT_S, POLL_INTERVAL_S, Locator, decode_result
+from stagewire.entry.request_log.locator import POLL_INTERVAL_S, Locator, decode_result
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import LOG_ACTOR_ID, Announcement, Operations, PullRows, StatusRequest
 from stagewire.entry.request_log.maintenance import Maintenance
 from stagewire.entry.request_log.migration.importer import Importer
-from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
+from stagewire.entry.request_log.proposer import Proposer, check_copy_count, create_unavailable_error
+from stagewire.entry.request_log.readiness import ReadinessMonitor
 from stagewire.entry.request_log.registers import RowState, Value
 from stagewire.entry.request_log.transfer import RowTransfer
 from stagewire.entry.request_log.view_change import ViewChanger
@@ -38,7 +38,6 @@ from stagewire.entry.request_log.views import View
 from stagewire.errors import UsageError
 
 FORGET_TIMEOUT_S = 10.0
-JOIN_TIMEOUT_S = 10.0  # If no group has added a node for this long, and it has nothing to copy, it is healthy.
 
 T = TypeVar("T")
 
@@ -97,9 +96,7 @@ class RequestLog:
         self._maintenance = Maintenance(context, self._actor.transfer)
         self.duplicate_finder = DuplicateFinder(context, self._locator)
         self.subscribe(self.duplicate_finder.handle_row_change)
-        self._has_joined = False
-        self._added_at = -math.inf  # When this node last learned of a view that includes it.
-        self._views.subscribers.append(self._handle_view)
+        self.readiness = ReadinessMonitor(context, self._actor.transfer)
 
     @property
     def store_id(self) -> StoreId:
@@ -215,11 +212,16 @@ class RequestLog:
 
         ballot, request.owned_ballot = request.owned_ballot, None
         owned = (ballot, Value(request.nonce, b"")) if ballot else None
-        result = await self._proposer.update_register(group_id, key, add_outcome, owned=owned)
+        is_cancel = content.outcome is not None and content.outcome.status == "cancelled"
+        result = await self._proposer.update_register(group_id, key, add_outcome, owned=owned, needs_copy=is_cancel)
         if result.value is None or result.value.nonce != request.nonce:
             self._locator.check_absence(group_id)
             return None
         return decode_result(result, key, group_id)
+
+    def check_copy_count(self, request: StoredRequest) -> None:
+        """Raise `UnavailableError` if a cancel or an erasure of `request` would be recorded on one disk."""
+        check_copy_count(self._views.views[request.group_id])
 
     async def erase_request(self, request: StoredRequest) -> None:
         """Return once a majority has fsynced the tombstone of `request`, which must be decided."""
@@ -262,13 +264,7 @@ class RequestLog:
         """Return `insufficient_entry_nodes` or `entry_node_syncing` if this node should receive no prompts."""
         if len(self.stores.list_writable_stores()) < MIN_STORE_COUNT:
             return "insufficient_entry_nodes"
-        if not self._has_joined:
-            views, uptime_s = self._views.active_views.values(), self.stores.uptime_s
-            waited_s = self.context.clock.now() - max(self.stores.first_contact_at, self._added_at)
-            may_join = waited_s < JOIN_TIMEOUT_S and any(map(self._may_join, views))
-            may_join |= uptime_s < GROUP_TIMEOUT_S and self.stores.is_discovering
-            self._has_joined = not (may_join or self._actor.transfer.fetching_count)
-        return None if self._has_joined else "entry_node_syncing"
+        return None if self.readiness.has_joined() else "entry_node_syncing"
 
     def list_blocked_groups(self) -> list[BlockedGroup]:
         return self._groups.list_blocked_groups() + self._importer.list_blocked_groups()
@@ -352,7 +348,7 @@ class RequestLog:
         return {
             "request_copies_fetched_total": transfer.fetched_row_count,
             "request_log_groups": len(self._views.active_views),
-            "request_log_has_backlog": float(transfer.fetching_count > 0),
+            "request_log_has_backlog": float(transfer.fetching_count > 0 or self.readiness.reports_repair()),
             "request_log_rows_damaged_total": store.damaged_row_count,
             "request_log_view_changes_total": self._actor.view_changer.change_count,
             "request_log_writable": float(store.is_writable),
@@ -375,15 +371,6 @@ class RequestLog:
         if group_id := group_id or self._importer.get_group_id(key):
             return self._views.views.get(group_id)
         return next(iter(self._views.list_shard_views(get_shard(key))), None)
-
-    def _handle_view(self, view: View) -> None:
-        if view.get_member(self.store_id):
-            self._added_at = self.context.clock.now()
-
-    def _may_join(self, view: View) -> bool:
-        member = self.stores.local_peer.create_member()
-        is_chosen = member in self.stores.choose_members(view.shard)
-        return is_chosen and member not in view.members and self._groups.can_change_view(view)
 
     def _is_needed(self, view: View) -> bool:
         if view.get_member(self.store_id) is None:

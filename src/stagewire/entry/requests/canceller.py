@@ -31,6 +31,7 @@ class Canceller:
     async def cancel_request(self, stored: StoredRequest, record: RequestRecord) -> StoredRequest | None:
         """Return the decided request. Raises `UnavailableError`."""
         table, request_id, digest = self._table, stored.request_id, record.compute_digest()
+        self._context.log.check_copy_count(stored)  # Before any stream stops.
         known = await table.queries.query_progress(request_id, digest, is_cancel=True)
         node_ids = {report.driver.node_id for report in known.live_reports}
         node_ids.update(node_id for node_id, owner in known.clients if record.belongs_to(owner))

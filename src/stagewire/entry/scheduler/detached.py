@@ -57,7 +57,9 @@ def _select_node_excess(streams: Iterable[Stream], now: float) -> list[Stream]:
     )
 
 
-def _select_user_excess(streams: Iterable[Stream], record: RequestRecord, detached_count: int, now: float) -> list[Stream]:
+def _select_user_excess(
+    streams: Iterable[Stream], record: RequestRecord, detached_count: int, now: float
+) -> list[Stream]:
     if (excess_count := detached_count + 1 - settings.MAX_DETACHED_PER_USER) <= 0:
         return []
     detached = {
