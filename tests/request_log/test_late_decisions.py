@@ -24,7 +24,7 @@ def test_outcome_that_was_proposed_during_an_outage_is_readable_for_its_own_life
             cluster.restart_node(node)
         cluster.wait_until_stable()
         assert first.read_request(request).status == "decided"
-        cluster.world.run_for(LIFETIME_S - 1)
+        cluster.world.run_for(LIFETIME_S - 1.5)
         assert [node.read_request(request).status for node in cluster.nodes] == ["decided"] * 3
         cluster.world.run_for(2)
         assert [node.read_request(request).status for node in cluster.nodes] == ["erased"] * 3

@@ -96,7 +96,7 @@ class StoreDirectory:
         self.drain_started_at = math.inf
         self.first_contact_at = math.inf  # When another store first answered.
         self._may_return = False
-        self._ticked_at = self._stalled_at = self._started_at
+        self._ticked_at = self._stalled_at = self._changed_at = self._started_at
         self._failure_times: dict[StoreId, float] = {}  # When each store stopped answering or writing.
         self._chosen_members: dict[int, tuple[Member, ...]] = {}
         views.is_responsive = lambda store_id: self.get_peer(store_id) is not None
@@ -114,6 +114,12 @@ class StoreDirectory:
     @property
     def uptime_s(self) -> float:
         return self._clock.now() - self._started_at
+
+    @property
+    def stable_time_s(self) -> float:
+        """For how long this node has run without a stall, and seen the same stores with the same statuses."""
+        self._detect_stall()
+        return self._clock.now() - max(self._changed_at, self._stalled_at)
 
     def start(self) -> None:
         self._started_at = self._ticked_at = self._clock.now()
@@ -235,6 +241,7 @@ class StoreDirectory:
 
     def _notify_subscribers(self) -> None:
         self._chosen_members.clear()
+        self._changed_at = self._clock.now()
         for callback in self.subscribers:
             callback()
 

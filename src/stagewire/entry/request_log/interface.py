@@ -29,7 +29,6 @@ class Content(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     token_ids: list[int] = []
     logprobs: list[bytes] = []
     timeline: bytes = b""
-    lifetime_s: float | None = None  # The log sets it with the outcome.
 
 
 class OwnedBallot(NamedTuple):

@@ -1,21 +1,26 @@
 """What the components of the request log share."""
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from stagewire.actor import Actor
 from stagewire.entry.request_log.directory import StoreDirectory
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.request_log.groups import GroupMonitor
-from stagewire.entry.request_log.interface import ERASURE_DELAY_S, Content, get_lifetime_s
+from stagewire.entry.request_log.interface import ERASURE_DELAY_S, Content
 from stagewire.entry.request_log.local_rows import LocalRows
 from stagewire.entry.request_log.old_roster import OldRoster
 from stagewire.entry.request_log.registers import Value
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.store_calls import StoreCalls
 from stagewire.entry.request_log.view_table import ViewTable
+from stagewire.entry.request_log.views import View
 
-MAX_DECISION_TIME_S = 2.0  # A longer one does not count towards the retention.
+MAX_DECISION_TIME_S = 5.0  # A shorter one keeps the proposed expiry, so that concurrent proposers write equal rows.
+
+
+class _EndedContent(Content, frozen=True, omit_defaults=True, gc=False):
+    lifetime_s: float | None = None  # None if an older format stored it.
 
 
 class LogContext:
@@ -40,17 +45,19 @@ class LogContext:
         if lifetime_s is None:
             return Value(nonce, msgspec.msgpack.encode(content))
         expires_at_ms = round(1000 * (self.views.get_time_s(group_id) + max(lifetime_s, 0.0)))
-        body = msgspec.msgpack.encode(replace(content, lifetime_s=lifetime_s))
+        body = msgspec.msgpack.encode(_EndedContent(**asdict(content), lifetime_s=lifetime_s))
         return Value(nonce, body, expires_at_ms, is_ephemeral=lifetime_s <= ERASURE_DELAY_S)
 
-    def renew_expiry(self, group_id: str, proposed: Value) -> Value:
-        """Restart the retention of an outcome that no client can have read, because a majority has it only as proposed.
+    def renew_expiry(self, view: View, proposed: Value) -> Value:
+        """Start the retention of a proposed outcome when its group last became able to answer, if that was later.
 
-        A concurrent proposer changes nothing, so that the members normally have equal rows.
+        One that has expired may never have been readable, whatever delayed it, so its retention starts now.
         """
-        lifetime_s = msgspec.msgpack.decode(proposed.body, type=Content).lifetime_s
-        if lifetime_s is None:  # Format 4 did not store it.
-            lifetime_s = get_lifetime_s(self.retention_s, not proposed.is_ephemeral)
-        expires_at_ms = round(1000 * (self.views.get_time_s(group_id) + lifetime_s))
-        is_late = expires_at_ms - proposed.expires_at_ms > 1000 * min(MAX_DECISION_TIME_S, lifetime_s / 2)
-        return replace(proposed, expires_at_ms=expires_at_ms) if is_late else proposed
+        content = msgspec.msgpack.decode(proposed.body, type=_EndedContent) if proposed.body else None
+        if content is None or content.lifetime_s is None:
+            return proposed
+        time_s, expires_at_s = self.views.get_time_s(view.group_id), proposed.expires_at_ms / 1000
+        start_s = max(view.floor_s, time_s - self.stores.stable_time_s) if time_s < expires_at_s else time_s
+        if start_s + content.lifetime_s - expires_at_s <= min(MAX_DECISION_TIME_S, content.lifetime_s / 2):
+            return proposed
+        return replace(proposed, expires_at_ms=round(1000 * (start_s + content.lifetime_s)))

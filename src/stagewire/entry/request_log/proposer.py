@@ -183,7 +183,7 @@ class Proposer:
             return result
         latest = max(registers.values(), key=lambda register: (register.ballot, register.value is not None))
         if latest.value and latest.state == RowState.PROPOSED:
-            value: Value | None = self._context.renew_expiry(view.group_id, latest.value)
+            value: Value | None = self._context.renew_expiry(view, latest.value)
         else:
             value = change_value(latest.value)
         if value is None and is_creation and not any(register.value for register in registers.values()):
