@@ -24,9 +24,9 @@ async def store_answer(log, key, body):
 
 async def test_newer_format_is_refused_and_left_unchanged(tmp_path):
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
-        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA user_version = 5")
+        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA user_version = 6")
     content = (tmp_path / DATABASE_NAME).read_bytes()
-    with pytest.raises(UsageError, match="format version 5"):
+    with pytest.raises(UsageError, match="format version 6"):
         async with open_log(tmp_path):
             pass
     assert (tmp_path / DATABASE_NAME).read_bytes() == content

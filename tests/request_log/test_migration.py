@@ -89,7 +89,7 @@ def test_format_1_fixture_is_imported_once_its_other_store_is_forgotten(cluster)
     assert (unfinished.status, unfinished.content.token_ids) == ("running", [4])
     cluster.wait_for_import()
     assert list(old.log.unfinished_ids) == ["unfinished"]
-    assert disk.query_durable_rows("PRAGMA user_version") == [(4,)]
+    assert disk.query_durable_rows("PRAGMA user_version") == [(5,)]
     assert old.decide_request(read_request(old, "unfinished")).request_id == "unfinished"
 
 

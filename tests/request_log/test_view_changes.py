@@ -228,28 +228,6 @@ def test_old_backup_revives_nothing_after_the_tombstones_are_dropped(monkeypatch
             assert not any(node.list_row_states(request) for node in cluster.nodes)
 
 
-def test_fork_answers_nothing_until_one_side_is_emptied(cluster):
-    first, second, third = cluster.start().nodes
-    requests = create_requests(first)
-    cluster.world.run_for(1)
-    partner = cluster.start_node()
-    cluster.isolate_nodes(third, partner)
-    partner.process.run(partner.system.membership.merge_records, [third.system.membership.local_record])
-    cluster.world.run_for(30)
-    for node in (first, second):
-        third.run(third.log.forget_store(node.address))
-    cluster.wait_until(lambda: first.get_view(requests[0]).epoch == 1, view_change.SHRINK_DELAY_S)
-    cluster.network.heal()
-    cluster.wait_until(lambda: all(node.log.list_blocked_groups() for node in cluster.nodes))
-    for node in cluster.nodes:
-        with pytest.raises(UnavailableError, match="has forked"):
-            node.read_request(requests[1])
-    for node in (third, partner):
-        cluster.restart_node(node, SimulatedDisk(cluster.world))
-    cluster.wait_until_stable()
-    check_requests(cluster.nodes[-1], requests)
-
-
 def test_damaged_row_is_restored_and_never_denied(cluster):
     nodes = cluster.start().nodes
     request = nodes[0].complete_request("key")

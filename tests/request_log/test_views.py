@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.request_log.ids import SHARD_COUNT, format_request_id, parse_request_id
-from stagewire.entry.request_log.views import MAX_ANCESTOR_COUNT, Member, choose_members, create_first_view
+from stagewire.entry.request_log.views import Member, choose_members, create_first_view
 
 
 def create_members(sites):
@@ -39,13 +39,14 @@ def test_lost_store_changes_only_its_own_seats():
         assert before - after <= {members[0]}
 
 
-def test_view_descends_only_from_its_ancestors():
+def test_closed_view_outranks_open_ones_and_continues_only_a_proven_history():
     first = create_first_view(0, 0, tuple(create_members("aa")), 3600)
-    second, rival = (replace(first, view_id=view_id, epoch=1, ancestors=(first.view_id,)) for view_id in (1, 2))
-    third = replace(first, view_id=3, epoch=2, ancestors=(1, first.view_id))
-    assert third.descends_from(first) and third.descends_from(second)
-    assert not (third.descends_from(rival) or second.descends_from(rival) or first.descends_from(second))
-    assert replace(third, epoch=100, ancestors=(0,) * MAX_ANCESTOR_COUNT).descends_from(second)
+    second, distant = replace(first, view_id=1, epoch=1), replace(first, view_id=2, epoch=100)
+    closed, sibling = (replace(second, view_id=each, epoch=2, clock_id=each, complete_epoch=1) for each in (3, 4))
+    views = [first, second, distant, closed, sibling]
+    assert sorted(views[::-1], key=lambda view: view.precedence) == views
+    assert [closed.continues_history(each) for each in (first, second, distant)] == [True, False, False]
+    assert distant.continues_history(first) and not sibling.continues_history(closed)
 
 
 def test_id_with_a_wrong_checksum_has_no_group():

@@ -14,10 +14,11 @@ from stagewire.entry.request_log.local_rows import LocalRows
 from stagewire.entry.request_log.registers import Register, Value
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.view_table import ViewTable
-from stagewire.entry.request_log.views import TimedView, create_first_view
+from stagewire.entry.request_log.views import Member, TimedView, create_first_view
 
 RETENTION_S = 60
-VIEW = create_first_view(0, 0, (), RETENTION_S)
+MEMBER = Member("member", 0, "host:7000", "")
+VIEW = create_first_view(0, 0, (MEMBER,), RETENTION_S)
 BODY = b"the record of a request"
 
 
@@ -48,7 +49,11 @@ class DiskLog:
             network=SimpleNamespace(address="host:7000"),
             log=SimpleNamespace(write_event=lambda event, **fields: None),
         )
-        self.disk, self.store, self._views = disk, Store(disk, environment), ViewTable(environment.clock)
+        self.disk, self.store, self._views = (
+            disk,
+            Store(disk, environment),
+            ViewTable(environment.clock, lambda: MEMBER.store_id),
+        )
         self._rows = LocalRows(self.store, self._views)
 
     async def open(self):

@@ -220,31 +220,24 @@ def _find_entry_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
 
 
 def _find_blocked_groups(snapshot: ClusterSnapshot) -> Iterator[Problem]:
-    for is_forked in (False, True):
-        if not (groups := [group for group in snapshot.blocked_groups if group.is_forked == is_forked]):
-            continue
-        addresses = sorted({address for group in groups for address in group.missing_addresses})
-        subject = f"The requests of {format_count(len(groups), 'group')} of the request log get 503"
-        if is_forked:
-            message = f"{subject}, because they have forked between this side and {', '.join(addresses)}."
-            yield Problem("critical", message, "Restart the entry nodes of one side with empty data directories.")
-            continue
-        if not addresses:
-            yield Problem(
-                "critical", f"{subject}, because their only store has rebooted.", "Start a second entry node."
-            )
-            continue
-        arguments = shlex.join(addresses + _build_seed_option(snapshot))
-        cause = "they have no majority without"
-        if all(group.group_id == OLD_REQUESTS_GROUP_ID for group in groups):
-            subject, cause = "Requests from before the upgrade may get 503", "their import waits for"
-        yield Problem(
-            "critical",
-            f"{subject}, because {cause} the stores at {', '.join(addresses)}.",
-            "Restart those entry nodes with their data directories, or restore the network. "
-            "Run `stagewire forget` only for those that are gone for good.",
-            f"STAGEWIRE_CLUSTER_KEY_FILE=KEY_FILE stagewire forget {arguments}",
-        )
+    if not (groups := snapshot.blocked_groups):
+        return
+    addresses = sorted({address for group in groups for address in group.missing_addresses})
+    subject = f"The requests of {format_count(len(groups), 'group')} of the request log get 503"
+    if not addresses:
+        yield Problem("critical", f"{subject}, because their only store has rebooted.", "Start a second entry node.")
+        return
+    arguments = shlex.join(addresses + _build_seed_option(snapshot))
+    cause = "they have no majority without"
+    if all(group.group_id == OLD_REQUESTS_GROUP_ID for group in groups):
+        subject, cause = "Requests from before the upgrade may get 503", "their import waits for"
+    yield Problem(
+        "critical",
+        f"{subject}, because {cause} the stores at {', '.join(addresses)}.",
+        "Restart those entry nodes with their data directories, or restore the network. "
+        "Run `stagewire forget` only for those that are gone for good.",
+        f"STAGEWIRE_CLUSTER_KEY_FILE=KEY_FILE stagewire forget {arguments}",
+    )
 
 
 def _find_store_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:

@@ -28,8 +28,8 @@ from stagewire.entry.request_log.log_messages import (
     VoteReply,
 )
 from stagewire.entry.request_log.registers import MIN_BALLOT, NO_BALLOT, BodyId, Register, RowState, Value
-from stagewire.entry.request_log.tables import GroupState
-from stagewire.entry.request_log.views import TimedView, View
+from stagewire.entry.request_log.tables import GroupState, Segment
+from stagewire.entry.request_log.views import TimedView, View, get_closed_view_id
 
 MAX_SAVED_TIME_LAG_S = 0.1
 
@@ -46,6 +46,11 @@ class RegisterChange(NamedTuple):
     group_id: str
     old: Register
     new: Register
+
+
+def _format_segment_suffix(view: View) -> str:
+    """A store adopts each view once, so no segment has this suffix yet."""
+    return f"{tables.SEGMENT_SEPARATOR}{view.view_id:x}"
 
 
 class Acceptor:
@@ -76,7 +81,7 @@ class Acceptor:
         keys = list(keys)
         missing_keys = [key for key in dict.fromkeys(keys) if key not in self._registers]
         self._registers |= {key: Register(key[1]) for key in missing_keys}
-        for row in tables.read_rows(self.connection, missing_keys):
+        for row in tables.read_rows(self.connection, self._list_segment_keys(missing_keys)):
             key, register = (row.group_id, row.key), row.decode_register()
             self._stored_keys.add(key)
             if not register.is_decided or row.expires_at_ms >= self.groups[row.group_id].view.horizon_ms:
@@ -87,21 +92,24 @@ class Acceptor:
 
     def find_missing_rows(self, group_id: str, page: SummariesReply, adds_rows: bool) -> dict[str, int]:
         """Return the size of each row of `page` that this store should fetch."""
-        sizes = tables.find_outdated_rows(self.connection, group_id, page.summaries, adds_rows)
-        known = tables.read_running_sizes(self.connection, group_id) if page.running_sizes else {}
+        segment_id = self.groups[group_id].segment_id
+        sizes = tables.find_outdated_rows(self.connection, segment_id, page.summaries, adds_rows)
+        known = tables.read_running_sizes(self.connection, segment_id) if page.running_sizes else {}
         return {body_id[0]: size for body_id, size in page.running_sizes if body_id not in known} | sizes
 
-    def store_rows(self, group_id: str, registers: Sequence[Register]) -> None:
-        """Merge the decided rows of another store, and keep the bodies of its running ones for the next view."""
+    def store_rows(self, view: View, registers: Sequence[Register]) -> None:
+        """Merge the decided rows that a store had in `view`, and keep the running bodies for the next view."""
+        state = self.groups[group_id := view.group_id]
+        if state.view.clock_id != view.clock_id:  # Their expiry times may belong to another history.
+            return
         self.load_registers((group_id, register.key) for register in registers)
         for register in registers:
             if register.is_decided and register.value:
                 self._merge_decided(group_id, register.key, register.value)
-        state = self.groups[group_id]
         if running := [each for each in registers if not self._registers[group_id, each.key].is_decided]:
-            known = tables.read_running_sizes(self.connection, group_id)
+            known = tables.read_running_sizes(self.connection, state.segment_id)
             rows = [
-                tables.encode_row(state.view, register, -1 - register.body_id[1])
+                tables.encode_row(state, register, -1 - register.body_id[1])
                 for register in running
                 if register.body_id and register.body_id not in known
             ]
@@ -110,8 +118,19 @@ class Acceptor:
 
     def drop_old_rows(self, group_ids: Iterable[str]) -> bool:
         """Delete one page of the rows below their group's horizon. Return whether there was one."""
-        views = (self.groups[group_id].view for group_id in group_ids)
-        return any(tables.delete_decided_rows(self.connection, v.group_id, v.horizon_ms) for v in views if v.horizon_ms)
+        states = (state for group_id in group_ids if (state := self.groups[group_id]).view.horizon_ms)
+        return any(
+            tables.delete_decided_rows(self.connection, each.segment_id, each.view.horizon_ms) for each in states
+        )
+
+    def drop_imported_rows(self, group_id: str, segment: Segment, keys: Sequence[str]) -> bool:
+        """Delete one page of the rows of `keys`, and return whether there was one. An empty `segment` ends."""
+        if tables.delete_key_rows(self.connection, segment.segment_id, keys):
+            return True
+        if segment.segment_id not in tables.list_segment_ids(self.connection, group_id):
+            state = self._changed_groups[group_id] = self.groups[group_id]
+            state.old_segments = tuple(each for each in state.old_segments if each.segment_id != segment.segment_id)
+        return False
 
     def drop_group_rows(self, view: View) -> bool:
         """Delete one page of a former member's rows, unless it may have joined again. Return whether there was one."""
@@ -121,14 +140,18 @@ class Acceptor:
         if state.installed_id:
             state.installed_id, state.installed_epoch = 0, -1
             self._changed_groups[view.group_id] = state
-        tables.delete_undecided_rows(self.connection, view.group_id, includes_live=True)
-        return tables.delete_decided_rows(self.connection, view.group_id, math.inf) > 0
+        tables.delete_undecided_rows(self.connection, state.segment_id, includes_live=True)
+        return tables.delete_decided_rows(self.connection, state.segment_id, math.inf) > 0
 
     def write_registers(self) -> None:
         keys, self._changed_keys = list(self._changed_keys), {}
-        rows = [tables.encode_row(self.groups[key[0]].view, self._registers[key]) for key in keys]
-        tables.replace_rows(self.connection, [key for key in keys if key in self._stored_keys], rows)
+        rows = [tables.encode_row(self.groups[key[0]], self._registers[key]) for key in keys]
+        old_keys = self._list_segment_keys(key for key in keys if key in self._stored_keys)
+        tables.replace_rows(self.connection, old_keys, rows)
         self._stored_keys.update(keys)
+
+    def _list_segment_keys(self, keys: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
+        return [(self.groups[group_id].segment_id, key) for group_id, key in keys]
 
     def _adopt_view(self, view: View, offset_s: float) -> None:
         group_id = view.group_id
@@ -137,30 +160,53 @@ class Acceptor:
             if offset_s > old.offset_s + MAX_SAVED_TIME_LAG_S and self._context.is_writable:
                 old.offset_s, self._changed_groups[group_id] = offset_s, old
             return
-        if old is not None and old.view.descends_from(view):  # The node could not read it at its start.
+        if old is not None and old.view.precedence > view.precedence:  # The node could not read it at its start.
             return
         state = self.groups[group_id] = self._changed_groups[group_id] = GroupState(view, offset_s)
+        store_id, store_time_s = self._context.store_id, self._context.store_time_s
         if old is None:  # A first view has no rows to stage. A store that has lost this state has another incarnation.
             if view.epoch == 0 and self._has_member_incarnation(view):
                 state.installed_id, state.installed_epoch = view.view_id, 0
-        elif view.view_id in old.staged_offsets:
-            state.offset_s = max(offset_s, old.staged_offsets[view.view_id])
+            segment_ids = tables.list_segment_ids(self.connection, group_id)  # Only if the state was damaged.
+            if unknown_ids := [each for each in segment_ids if view.is_closed or each != group_id]:
+                self._leave_segments(state, unknown_ids, store_time_s + offset_s)
+            return
+        state.segment_suffix, state.old_segments = old.segment_suffix, old.old_segments
+        staged_ids = [each for each in old.staged_offsets if view.view_id in (each, get_closed_view_id(each))]
+        if staged_ids:
+            state.offset_s = max(offset_s, old.staged_offsets[staged_ids[0]])
             state.installed_id, state.installed_epoch = view.view_id, view.epoch
             state.has_lost_rows = old.has_lost_rows and not self._has_member_incarnation(view)
-            self._install_staged_rows(view)
-        else:
+            is_complete = view.clock_id == old.view.clock_id or old.installed_epoch < view.complete_epoch
+            self._install_staged_rows(state, staged_ids[0], is_complete)
+        elif view.continues_history(old.view):
             state.installed_id, state.installed_epoch = old.installed_id, old.installed_epoch
             state.has_lost_rows = old.has_lost_rows
-            tables.delete_undecided_rows(self.connection, group_id, includes_live=False)
+            tables.delete_undecided_rows(self.connection, state.segment_id, includes_live=False)
+        elif old.segment_id in tables.list_segment_ids(self.connection, group_id):
+            for row in tables.read_undecided_rows(self.connection, old.segment_id):
+                self.changes.append(RegisterChange(group_id, row.decode_register(), Register(row.key)))
+            self._leave_segments(state, [old.segment_id], old.get_time_s(store_id, store_time_s))
 
-    def _install_staged_rows(self, view: View) -> None:
-        group_id = view.group_id
+    def _leave_segments(self, state: GroupState, segment_ids: Iterable[str], time_s: float) -> None:
+        """Keep the segments for their import, and continue with another one. No row is rewritten."""
+        state.segment_suffix = _format_segment_suffix(state.view)
+        segment_ids = (each for each in segment_ids if each != state.segment_id)
+        state.old_segments += tuple(Segment(each, time_s, self._context.store_time_s) for each in segment_ids)
+
+    def _install_staged_rows(self, state: GroupState, staged_id: int, is_complete: bool) -> None:
+        """Unless the view `is_complete`, its voters may have lacked a row of this store, which is then imported."""
+        group_id, store_time_s = state.view.group_id, self._context.store_time_s
         registers = self._read_undecided_registers(group_id)
-        staged = {register.key: register for staged_for, register in registers if staged_for == view.view_id}
-        for staged_for, register in registers:
-            if staged_for == tables.LIVE and register.key not in staged:
-                self.changes.append(RegisterChange(group_id, register, Register(register.key)))
-        tables.delete_undecided_rows(self.connection, group_id, includes_live=True)
+        staged = {register.key: register for staged_for, register in registers if staged_for == staged_id}
+        others = [each for staged_for, each in registers if staged_for == tables.LIVE and each.key not in staged]
+        self.changes += (RegisterChange(group_id, register, Register(register.key)) for register in others)
+        tables.delete_undecided_rows(self.connection, state.segment_id, includes_live=True)
+        if others and not is_complete:
+            segment_id = group_id + _format_segment_suffix(state.view)
+            rows = [tables.encode_row(state, register, segment_id=segment_id) for register in others]
+            tables.replace_rows(self.connection, [], rows)
+            state.old_segments += (Segment(segment_id, store_time_s + state.offset_s, store_time_s),)
         for register in self.load_registers((group_id, key) for key in staged):
             if not register.is_decided:
                 self._put_register(group_id, staged[register.key])
@@ -168,7 +214,7 @@ class Acceptor:
 
     def _read_undecided_registers(self, group_id: str) -> list[tuple[int, Register]]:
         """Return each with its `staged_for`. A staged row takes its body from another row, unless that was damaged."""
-        rows = tables.read_undecided_rows(self.connection, group_id, includes_staged=True)
+        rows = tables.read_undecided_rows(self.connection, self.groups[group_id].segment_id, includes_staged=True)
         registers = [(row.staged_for, row.decode_register()) for row in rows]
         bodies = {each.body_id: each.value.body for _, each in registers if each.value and each.value.body}
         return [
@@ -192,12 +238,16 @@ class Acceptor:
 
     def _merge_decided(self, group_id: str, key: str, value: Value) -> None:
         state, known = self.groups[group_id], self._registers[group_id, key]
-        value = value.apply_expiry(self._context.views[group_id].time_s)
-        is_newer = not known.is_decided or known.value is None or value.precedence > known.value.precedence
+        if (timed_view := self._context.views[group_id]).view.clock_id == state.view.clock_id:
+            value = value.apply_expiry(timed_view.time_s)
+        is_newer = True
+        if known.is_decided and known.value:
+            value = known.value.merge(value)
+            is_newer = value is not known.value
         if is_newer and value.expires_at_ms >= state.view.horizon_ms:
             self._put_register(group_id, Register(key, value, is_decided=True))
             if state.staged_offsets or state.has_copied_bodies:
-                tables.delete_staged_rows(self.connection, group_id, key)
+                tables.delete_staged_rows(self.connection, state.segment_id, key)
 
     def _run_operation(self, operation: AnyOperation) -> AnyReply | None:
         state = self.groups[operation.group_id]
@@ -211,13 +261,13 @@ class Acceptor:
             case ListRows() | FetchRows() if operation.incarnation != self._context.incarnation:
                 return None
             case ListRows():
-                page = tables.list_summaries(self.connection, state.view, operation.digests, operation.cursor)
+                page = tables.list_summaries(self.connection, state, operation.digests, operation.cursor)
                 sizes: dict[BodyId, int] = {}
                 if operation.includes_running:
-                    sizes = tables.read_running_sizes(self.connection, operation.group_id)
+                    sizes = tables.read_running_sizes(self.connection, state.segment_id)
                 return SummariesReply(*page, list(sizes.items()))
             case FetchRows():
-                keys = [(operation.group_id, key) for key in operation.keys]
+                keys = [(state.segment_id, key) for key in operation.keys]
                 rows = tables.read_rows(self.connection, keys, includes_staged=True)
                 registers = (row.decode_register() for row in rows if row.body or row.state == RowState.ERASED)
                 return RowsReply(list({(each.key, each.body_id, each.state): each for each in registers}.values()))
@@ -255,7 +305,8 @@ class Acceptor:
             state.view.epoch if state.staged_offsets else state.installed_epoch,
             state.ballot,
             state.successor,
-            tables.read_digests(self.connection, state.view),
+            tables.read_digests(self.connection, state),
+            tables.read_watermark_ms(self.connection, state.segment_id, vote.horizon_ms),
         )
 
     def _list_undecided_registers(self, state: GroupState) -> list[Register]:
@@ -268,7 +319,7 @@ class Acceptor:
         ]
         if state.is_installed or not state.staged_offsets:
             registers += (each for staged_for, each in undecided if staged_for == tables.LIVE)
-            registers += map(tables.Row.decode_register, tables.read_cleared_rows(connection, group_id))
+            registers += map(tables.Row.decode_register, tables.read_cleared_rows(connection, state.segment_id))
         latest = {each.key: each for each in registers if each.value or each.ballot != NO_BALLOT}
         return [each.replace_body(b"") if each.body_id else each for each in latest.values()]
 
@@ -279,17 +330,17 @@ class Acceptor:
         if successor.view_id not in state.staged_offsets:
             self.write_registers()
             if stage.required_digests and set(stage.required_digests).difference(
-                tables.read_digests(self.connection, state.view)
+                tables.read_digests(self.connection, state)
             ):
                 return None
-            sizes = tables.read_running_sizes(self.connection, stage.group_id) if stage.registers else {}
+            sizes = tables.read_running_sizes(self.connection, state.segment_id) if stage.registers else {}
             others = [each for each in stage.registers if each.body_id not in sizes]
             known = self.load_registers((stage.group_id, register.key) for register in others)
             decided_keys = {register.key for register in known if register.is_decided}
             if any(register.body_id and register.key not in decided_keys for register in others):
                 return None
             registers = (register for register in stage.registers if register.key not in decided_keys)
-            rows = [tables.encode_row(successor, register, successor.view_id) for register in registers]
+            rows = [tables.encode_row(state, register, successor.view_id) for register in registers]
             tables.replace_rows(self.connection, [], rows)
             state.staged_offsets[successor.view_id] = successor.floor_s - self._context.store_time_s
             if self._is_proven(state):  # An accepted outcome would replace a body to which the staged rows refer.

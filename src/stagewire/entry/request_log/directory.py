@@ -98,7 +98,6 @@ class StoreDirectory:
         self._ticked_at = self._stalled_at = self._started_at
         self._failure_times: dict[StoreId, float] = {}  # When each store stopped answering or writing.
         self._chosen_members: dict[int, tuple[Member, ...]] = {}
-        views.is_responsive = lambda store_id: self.get_peer(store_id) is not None
 
     @property
     def is_isolated(self) -> bool:

@@ -8,6 +8,7 @@ from stagewire.entry.request_log.view_table import ViewTable
 from stagewire.entry.request_log.views import Member, View
 
 RECONNECT_TIME_S = 0.5  # A store that failed a call this recently may only have been late.
+MAX_CLOSED_GROUP_COUNT = 8  # Of one shard. Each costs a keyed prompt a read, and a reboot a view change.
 
 
 class GroupMonitor:
@@ -27,12 +28,20 @@ class GroupMonitor:
         )
 
     def has_majority(self, view: View) -> bool:
-        return self.count_proven_members(view) >= view.majority and not self._views.list_rival_views(view.group_id)
+        return self.count_proven_members(view) >= view.majority
+
+    def has_writable_majority(self, view: View) -> bool:
+        return self.count_proven_members(view, must_write=True) >= max(view.majority, MIN_STORE_COUNT)
+
+    def admits_new_requests(self, view: View) -> bool:
+        """A closed group admits none, except the newest one of a shard that has too many, as in a crash loop."""
+        if not view.is_closed:
+            return True
+        views = self._views.list_shard_views(view.shard)
+        return sum(each.is_closed for each in views) >= MAX_CLOSED_GROUP_COUNT and views[-1].group_id == view.group_id
 
     def can_accept_requests(self, view: View) -> bool:
-        required_count = max(view.majority, MIN_STORE_COUNT)
-        is_writable = self.count_proven_members(view, must_write=True) >= required_count
-        return is_writable and not self._views.list_rival_views(view.group_id)
+        return self.admits_new_requests(view) and self.has_writable_majority(view)
 
     def is_forgotten(self, view: View, member: Member) -> bool:
         return (view.view_id, member.store_id) in self._stores.forgotten_members
@@ -56,8 +65,6 @@ class GroupMonitor:
         )
 
     def can_change_view(self, view: View) -> bool:
-        if self._views.list_rival_views(view.group_id):
-            return False
         voters = [member.store_id for member in view.members if self._stores.get_peer(member.store_id)]
         return self.is_change_quorum(view, voters, self.count_proven_members(view))
 
@@ -71,8 +78,7 @@ class GroupMonitor:
             if stores.get_failure_duration_s(member.store_id) < wait_s
             or any(peer.is_new and peer.address == member.address for peer in stores.peers.values())
         ]
-        has_quorum = self.is_change_quorum(view, voters + returning, self.count_proven_members(view) + len(returning))
-        return has_quorum and not self._views.list_rival_views(view.group_id)
+        return self.is_change_quorum(view, voters + returning, self.count_proven_members(view) + len(returning))
 
     def awaits_space(self, view: View) -> bool:
         """Return whether the group lacks a third copy or a second site, which a store that is full could give it."""
@@ -84,14 +90,6 @@ class GroupMonitor:
     def describe_group(self, view: View) -> BlockedGroup:
         """Describe why the group does not answer."""
         name = f"group {view.group_id} of the request log"
-        if rivals := self._views.list_rival_views(view.group_id):
-            addresses = sorted({member.address for rival in rivals for member in rival.members})
-            message = (
-                f"{name} has forked, as after `stagewire forget` of a running node; restart either the entry nodes at "
-                f"{', '.join(member.address for member in view.members)} or those at {', '.join(addresses)} "
-                "with empty data directories"
-            )
-            return BlockedGroup(view.group_id, view.shard, addresses, True, message)
         missing = [member for member in self.list_missing_members(view) if not self.is_forgotten(view, member)]
         if missing:
             stores = ", ".join(f"store {member.store_id} at {member.address}" for member in missing)
@@ -107,7 +105,7 @@ class GroupMonitor:
                 f"{name} has no majority that can write in time; retry, and check the disks and the load of the "
                 f"entry nodes at {', '.join(addresses)}"
             )
-        return BlockedGroup(view.group_id, view.shard, [member.address for member in missing], False, message)
+        return BlockedGroup(view.group_id, view.shard, [member.address for member in missing], message)
 
     def list_blocked_groups(self) -> list[BlockedGroup]:
         return [

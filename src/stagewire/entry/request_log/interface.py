@@ -97,6 +97,5 @@ class BlockedGroup(msgspec.Struct, frozen=True):
 
     group_id: str
     shard: int
-    missing_addresses: list[str]  # Of the members that do not answer, or of the other side of a fork.
-    is_forked: bool
+    missing_addresses: list[str]  # Of the members that do not answer.
     message: str  # Names the missing stores and the remedy.

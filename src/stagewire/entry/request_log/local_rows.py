@@ -44,8 +44,8 @@ class LocalRows:
 
         def read_rows(connection: sqlite3.Connection) -> tuple[dict[str, GroupState], list[tables.Row]]:
             groups = tables.read_groups(connection)
-            group_ids = [key for key, state in groups.items() if state.view.get_member(self._store.store_id)]
-            return groups, [row for key in group_ids for row in tables.read_undecided_rows(connection, key)]
+            states = [state for state in groups.values() if state.view.get_member(self._store.store_id)]
+            return groups, [row for each in states for row in tables.read_undecided_rows(connection, each.segment_id)]
 
         self.groups, rows = await self._store.run_transaction(read_rows)
         self._learn_views(self.groups.values())
@@ -96,9 +96,9 @@ class LocalRows:
         index_lists: dict[float, list[int]] = {}
         store_id = self._store.store_id
         for index, operation in enumerate(operations):
-            if operation.group_id not in self._views.views or self._views.list_rival_views(operation.group_id):
+            if operation.group_id not in self._views.views:
                 continue
-            if isinstance(operation, Publish) and not operation.value.erasure_reason and self._store.is_writable:
+            if isinstance(operation, Publish) and operation.may_be_deferred and self._store.is_writable:
                 self.publications.append(operation)
                 self.publication_added.set()
             else:
@@ -138,13 +138,11 @@ class LocalRows:
         member = view.get_member(store.store_id)
         is_proven = member is not None and member.incarnation == store.incarnation and store.is_writable
         is_current = state.installed_id == view.view_id and state.successor is None
-        return view if is_proven and is_current and not self._views.list_rival_views(group_id) else None
+        return view if is_proven and is_current else None
 
     def _learn_views(self, states: Collection[GroupState]) -> None:
-        store_time_s = self._store.get_time_s()
-        self._views.learn_views(
-            TimedView(state.view, max(store_time_s + state.offset_s, state.view.floor_s)) for state in states
-        )
+        store_id, store_time_s = self._store.store_id, self._store.get_time_s()
+        self._views.learn_views(TimedView(state.view, state.get_time_s(store_id, store_time_s)) for state in states)
 
     def _handle_view(self, view: View) -> None:
         if self.unfinished_groups and not view.get_member(self._store.store_id):

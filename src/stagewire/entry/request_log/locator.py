@@ -32,22 +32,46 @@ class Locator:
 
     async def read_request(self, key: str, group_id: str) -> StoredRequest | None:
         await self.wait_for_group(key, group_id)
+        await self._wait_for_imports(group_id)
         result = await self._proposer.read_register(group_id, key)
         unfinished_groups = self._context.rows.unfinished_groups
         request_ids = format_request_id(key, group_id), key
         if result.value is None and group_id in map(unfinished_groups.get, request_ids):
             result = await self._proposer.read_register(group_id, key, must_write=True)
+        if self._context.pending_imports.is_pending(group_id):  # The replies have told of another history.
+            await self._wait_for_imports(group_id)
+            result = await self._proposer.read_register(group_id, key)
         if result.value is None:
             self.check_absence(group_id)
         return decode_result(result, key, group_id)
 
     def check_absence(self, group_id: str) -> None:
-        """Raise `UnavailableError` if the group may have lost a request."""
+        """Raise `UnavailableError` if the group may have lost a request, or may not have imported it yet."""
+        self._check_imports(group_id)
         if (remaining_s := self._views.views[group_id].doubt_until_s - self._views.get_time_s(group_id)) > 0:
             raise create_unavailable_error(
                 f"group {group_id} of the request log has lost a majority of its disks, so it cannot tell for another "
                 f"{remaining_s:.0f} s whether the request exists; send the prompt again"
             )
+
+    def _check_imports(self, group_id: str) -> None:
+        if self._context.pending_imports.is_pending(group_id):
+            view = self._views.views[group_id]
+            raise create_unavailable_error(
+                f"group {group_id} of the request log is importing the rows of an entry node that has returned; retry"
+                if self._groups.has_majority(view)
+                else self._groups.describe_group(view).message
+            )
+
+    async def _wait_for_imports(self, group_id: str) -> None:
+        """A row that is not imported yet may be a request that the members lack, or the tombstone of one they have."""
+        clock, pending_imports = self._context.clock, self._context.pending_imports
+        deadline = clock.now() + RETRY_TIMEOUT_S
+        while pending_imports.is_pending(group_id) and clock.now() < deadline:
+            if not self._groups.may_answer_soon(self._views.views[group_id]):
+                break
+            await asyncio.sleep(POLL_INTERVAL_S)
+        self._check_imports(group_id)
 
     async def look_up_key(self, key: str, excluded_group_id: str = "") -> KeyLookup:
         """Repeat for the groups of which the replies tell."""
@@ -94,6 +118,9 @@ class Locator:
 
     async def _prepare_key(self, key: str, group_id: str) -> Location:
         result = await self._proposer.update_register(group_id, key, lambda value: value, is_creation=True)
+        self._check_imports(group_id)
+        if result.value is None and not self._groups.admits_new_requests(self._views.views[group_id]):
+            raise create_unavailable_error(f"group {group_id} of the request log has just been closed; retry")
         lookup = await self.look_up_key(key, group_id)
         if requests := [*filter(None, [decode_result(result, key, group_id)]), *lookup.requests]:
             request = max(requests, key=lambda each: each.is_deleted)
@@ -111,7 +138,7 @@ class Locator:
         clock, stores = self._context.clock, self._stores
         started_at = clock.now()
         while True:
-            views = self._views.list_shard_views(shard)
+            views = filter(self._groups.admits_new_requests, self._views.list_shard_views(shard))
             if view := self._find_available_view(shard):
                 return view
             elapsed_s, store_count = clock.now() - started_at, len(stores.list_writable_stores())
@@ -138,7 +165,7 @@ class Locator:
 
     def create_group(self, shard: int, members: tuple[Member, ...]) -> View:
         for view in self._views.list_shard_views(shard):  # Another group of the same members would be no faster.
-            if view.members == members and self._groups.has_majority(view):
+            if view.members == members and self._groups.has_majority(view) and self._groups.admits_new_requests(view):
                 return view
         view = create_first_view(shard, self._views.get_next_generation(shard), members, self._context.retention_s)
         self._views.learn_views([TimedView(view, 0.0)])

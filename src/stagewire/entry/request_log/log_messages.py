@@ -60,10 +60,15 @@ class Accept(Prepare):
 
 
 class Publish(Operation):
-    """`value` is decided. Only a tombstone gets a reply other than None."""
+    """`value` is decided. It gets a reply other than None only if it is a tombstone, or if `needs_reply` is set."""
 
     key: str
     value: Value
+    needs_reply: bool = False
+
+    @property
+    def may_be_deferred(self) -> bool:
+        return not (self.needs_reply or self.value.erasure_reason)
 
     @property
     def reserve_fraction(self) -> float:
@@ -85,6 +90,7 @@ class Vote(ViewChangeOperation):
 
     ballot: Ballot
     successor: View | None = None
+    horizon_ms: int = 0  # The one that the proposer plans for the successor.
 
 
 class StageRows(ViewChangeOperation):
@@ -160,6 +166,7 @@ class VoteReply(RowsReply):
     ballot: Ballot
     successor: View | None
     digests: Digests
+    watermark_ms: int  # The latest creation time of its rows below the vote's `horizon_ms`.
 
 
 class SummariesReply(Reply):
@@ -230,3 +237,4 @@ class Announcement(Message, tag="log_announcement"):
     views: tuple[TimedView, ...] = ()
     forgotten_members: tuple[tuple[int, StoreId], ...] = ()  # With the id of their view.
     has_new_status: bool = False
+    import_duration_s: float | None = None  # For how long the sender may import rows into the groups of `views`.

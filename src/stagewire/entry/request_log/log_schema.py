@@ -65,8 +65,10 @@ _MIGRATIONS = (
         WHERE group_id = old.group_id AND state = old.state AND bucket_ms = old.bucket_ms AND row_count <= 0;
     END""",
     ),
+    (),  # Version 5 appends fields to a group's state and to its views, and gives a group's rows segments.
 )
 FORMAT_VERSION = len(_MIGRATIONS)
+FIRST_GROUP_VERSION = 4  # The requests of an earlier version must be imported.
 
 
 def read_version(connection: sqlite3.Connection) -> int:

@@ -70,6 +70,8 @@ class Maintenance:
         """
         if not self._is_readable and view.doubt_until_s <= self._views.get_time_s(view.group_id):
             return False
+        if self._context.pending_imports.has_local_rows(view.group_id):
+            return True
         return self._has_rows(view.group_id) and self._offered_views.get(view.group_id) != view.view_id
 
     def _has_rows(self, group_id: str) -> bool:
@@ -118,7 +120,11 @@ class Maintenance:
 
     async def _erase_expired_rows(self) -> None:
         while self._views.active_views:
-            times_ms = {group_id: int(1000 * self._views.get_time_s(group_id)) for group_id in self._views.active_views}
+            times_ms = {
+                state.segment_id: int(1000 * self._views.get_time_s(group_id))
+                for group_id, view in self._views.active_views.items()
+                if (state := self._rows.groups.get(group_id)) and state.view.clock_id == view.clock_id
+            }
             keys = await self._store.run_transaction(partial(tables.list_expired_keys, times_ms=times_ms))
             if not keys:
                 return

@@ -98,7 +98,7 @@ class Proposer:
 
         async def update(view: View, counter: int) -> Result:
             nonlocal owned
-            if is_creation and not self._context.groups.can_accept_requests(view):
+            if is_creation and not self._context.groups.has_writable_majority(view):
                 if self._context.groups.has_majority(view):
                     raise create_unavailable_error(self._context.groups.describe_group(view).message)
                 raise QuorumError
@@ -112,6 +112,10 @@ class Proposer:
     async def write_tombstone(self, group_id: str, key: str, tombstone: Value) -> None:
         await self._retry(group_id, lambda view, _: self._publish_value(view, key, tombstone, ()))
 
+    async def write_decided_value(self, view: View, key: str, value: Value) -> None:
+        """Return once a majority of `view` has fsynced `value` or one that outranks it. Raise `QuorumError` if not."""
+        await self._call_majority(view, Publish(view.group_id, view.view_id, key, value, needs_reply=True))
+
     async def _retry(self, group_id: str, attempt: Callable[[View, int], Awaitable[Result]]) -> Result:
         context = self._context
         started_at, counter, attempt_count, attempted_view = context.clock.now(), 1, 0, None
@@ -119,7 +123,7 @@ class Proposer:
             may_succeed = view is not attempted_view or context.groups.has_majority(view)
             conflict_s, attempted_view = 0.0, view
             try:
-                if may_succeed and not self._views.list_rival_views(group_id):
+                if may_succeed:
                     return await attempt(view, counter)
             except QuorumError as error:
                 counter = max(counter, error.ballot_counter + 1)
@@ -157,7 +161,8 @@ class Proposer:
         is_creation: bool = False,
     ) -> Result:
         # With the group time as its counter, a later round rarely needs a second attempt.
-        ballot = (max(counter, int(1000 * self._views.get_time_s(view.group_id))), self._context.create_random_id(), 0)
+        time_ms = int(1000 * self._views.estimate_time_s(view.group_id))
+        ballot = (max(counter, time_ms), self._context.create_random_id(), 0)
         prepare = Prepare(view.group_id, view.view_id, key, ballot, is_creation)
         registers = _get_registers(await self._call_majority(view, prepare))
         if result := await self._confirm_decision(view, key, registers):

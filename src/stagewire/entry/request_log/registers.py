@@ -13,6 +13,12 @@ from stagewire.entry.request_log.interface import Ballot, Content, StoredRequest
 NO_BALLOT: Ballot = (-1, 0, 0)
 MIN_BALLOT: Ballot = (0, 0, 0)
 
+# A nonce is this base plus the request's creation time and random bits. Formats 1 to 4 gave it a lower, random value.
+TIMED_NONCE_BASE = 2**62
+NONCE_RANDOM_BITS = 22
+
+_ERASURE_RANKS = {None: 0, "expired": 1, "deleted": 2}
+
 BodyId = tuple[str, int]  # Key and nonce.
 
 _decode_content = msgspec.msgpack.Decoder(Content).decode
@@ -35,9 +41,21 @@ class Value(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_bare_id: bool = False  # An earlier format accepted the request, so its id is its key.
 
     @property
-    def precedence(self) -> tuple[int, bool]:
-        """Of two decided values of one key, the later request wins, and then the tombstone."""
-        return self.expires_at_ms, self.erasure_reason is not None
+    def created_at_ms(self) -> int:
+        """The group time of its creation, or 0 if that is unknown."""
+        return max(self.nonce - TIMED_NONCE_BASE, 0) >> NONCE_RANDOM_BITS
+
+    @property
+    def precedence(self) -> tuple[int, int, int]:
+        """Of two decided values of one key, the later request wins, then the tombstone, and then the later expiry."""
+        return self.created_at_ms, _ERASURE_RANKS[self.erasure_reason], self.expires_at_ms
+
+    def merge(self, other: "Value") -> "Value":
+        """Return the winner of two decided values. A tombstone must outlast every copy of its request."""
+        loser, winner = sorted((other, self), key=lambda value: value.precedence)
+        if winner.nonce == loser.nonce and winner.expires_at_ms < loser.expires_at_ms:
+            return replace(winner, expires_at_ms=loser.expires_at_ms)
+        return winner
 
     def erase(self, reason: Literal["deleted", "expired"]) -> "Value":
         return self if self.erasure_reason else replace(self, body=b"", erasure_reason=reason)

@@ -32,6 +32,7 @@ from stagewire.entry.request_log.maintenance import Maintenance
 from stagewire.entry.request_log.migration.importer import Importer
 from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
 from stagewire.entry.request_log.registers import RowState, Value
+from stagewire.entry.request_log.segment_import import SegmentImporter
 from stagewire.entry.request_log.transfer import RowTransfer
 from stagewire.entry.request_log.view_change import ViewChanger
 from stagewire.entry.request_log.views import View
@@ -60,6 +61,10 @@ class _LogActor(LargeCallActor):
             if message.forgotten_members:
                 stores.forgotten_members.update(message.forgotten_members)
                 self.view_changer.check_requested.set()
+            for each in message.views if message.import_duration_s is not None else ():
+                self.context.pending_imports.expect_import(
+                    each.view.group_id, sender.node_id, message.import_duration_s
+                )
             if message.has_new_status:
                 stores.request_status(sender.node_id)
 
@@ -95,6 +100,7 @@ class RequestLog:
         self._locator = Locator(context, self._proposer)
         self._importer = Importer(context, self._locator, self._proposer)
         self._maintenance = Maintenance(context, self._actor.transfer)
+        self._segment_importer = SegmentImporter(context, self._proposer, self._actor.view_changer)
         self.duplicate_finder = DuplicateFinder(context, self._locator)
         self.subscribe(self.duplicate_finder.handle_row_change)
         self._has_joined = False
@@ -124,6 +130,7 @@ class RequestLog:
         self.stores.start()
         self._actor.started.set()
         self._maintenance.start()
+        self._actor.spawn_task(self._segment_importer.import_segments())
         self._actor.spawn_task(self._actor.view_changer.monitor_groups())
 
     def subscribe(self, callback: Callable[[RowChange], None]) -> None:
@@ -149,7 +156,9 @@ class RequestLog:
 
     async def create_request(self, location: Location, record: bytes) -> StoredRequest:
         """Return once a majority has fsynced `record`, or return the request that a concurrent retry created."""
-        value = self.context.create_value(location.group_id, self.context.create_random_id(), Content(record))
+        value = self.context.create_value(
+            location.group_id, self.context.create_nonce(location.group_id), Content(record)
+        )
         return await self._create_value(location, value)
 
     async def read_request(self, request_id: str) -> StoredRequest | None:
@@ -235,7 +244,9 @@ class RequestLog:
         if group_id is None:
             raise ValueError(f"request id {request_id!r} names no group")
         await self._locator.wait_for_group(key, group_id)
-        value = self.context.create_value(group_id, 0, Content(), self.context.retention_s)
+        value = self.context.create_value(
+            group_id, self.context.create_nonce(group_id), Content(), self.context.retention_s
+        )
         await self._proposer.write_tombstone(group_id, key, value.erase("deleted"))
 
     def list_members(self, request_id: str) -> list[Peer]:
@@ -354,6 +365,7 @@ class RequestLog:
             "request_log_groups": len(self._views.active_views),
             "request_log_has_backlog": float(transfer.fetching_count > 0),
             "request_log_rows_damaged_total": store.damaged_row_count,
+            "request_log_rows_withheld": self._segment_importer.count_withheld_rows(),
             "request_log_view_changes_total": self._actor.view_changer.change_count,
             "request_log_writable": float(store.is_writable),
             "stores_writable": len(self.stores.list_writable_stores()),
@@ -362,11 +374,15 @@ class RequestLog:
     async def _create_value(self, location: Location, value: Value) -> StoredRequest:
         key, group_id = parse_request_id(location.request_id)[0], location.group_id
         ballot, location.owned_ballot = location.owned_ballot, None
+
+        def add_request(known: Value | None) -> Value | None:
+            return known or (value if self._groups.admits_new_requests(self._views.views[group_id]) else None)
+
         result = await self._proposer.update_register(
-            group_id, key, lambda known: known or value, is_creation=True, owned=(ballot, None) if ballot else None
+            group_id, key, add_request, is_creation=True, owned=(ballot, None) if ballot else None
         )
         if (request := decode_result(result, key, group_id)) is None:
-            raise create_unavailable_error(f"group {group_id} of the request log has just retired; retry")
+            raise create_unavailable_error(f"group {group_id} of the request log has just closed or retired; retry")
         request.is_created_here = request.nonce == value.nonce
         return request
 

@@ -91,8 +91,10 @@ class Store:
             self._renew_incarnation()
 
     async def _migrate_schema(self, version: int) -> None:
-        values = {"previous_version": version} if version else {"first_address": self._environment.network.address}
-        migrate = partial(log_schema.migrate_schema, version=version, metadata=_encode_values(dict(values)))
+        values: dict[str, object] = {} if version else {"first_address": self._environment.network.address}
+        if 0 < version < log_schema.FIRST_GROUP_VERSION:
+            values["previous_version"] = version
+        migrate = partial(log_schema.migrate_schema, version=version, metadata=_encode_values(values))
         await self.truncate_wal()
         async with self.watchdog.limit_duration():
             await self._disk.run_transaction(migrate, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)

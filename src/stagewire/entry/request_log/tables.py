@@ -11,9 +11,9 @@ import msgspec
 from msgspec.structs import replace
 
 from stagewire.entry.request_log.disk import CorruptionError
-from stagewire.entry.request_log.interface import Ballot
+from stagewire.entry.request_log.interface import Ballot, StoreId
 from stagewire.entry.request_log.log_messages import Digests, RowCursor
-from stagewire.entry.request_log.registers import NO_BALLOT, BodyId, Register, RowState
+from stagewire.entry.request_log.registers import NO_BALLOT, BodyId, Register, RowState, Value
 from stagewire.entry.request_log.views import View, compute_hash
 
 PAGE_ROW_COUNT = 256
@@ -22,6 +22,7 @@ SUMMARY_ROW_COUNT = 2048
 MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
 ROW_HASH_MASK = 2**36 - 1  # The sum of a bucket's hashes fits in an SQLite integer.
 LIVE = 0  # The `staged_for` of a row that is not staged. It is negative if the row only keeps a body for the next view.
+SEGMENT_SEPARATOR = "."
 
 _UNDECIDED = f"state < {RowState.DECIDED}"
 _BY_KEY = "registers INDEXED BY registers_by_key"
@@ -41,6 +42,14 @@ class DamagedRowError(CorruptionError):
         self.row_ids = row_ids
 
 
+class Segment(msgspec.Struct, frozen=True, array_like=True):
+    """Rows that may be from another history of their group. They serve no request until they have been imported."""
+
+    segment_id: str
+    time_s: float  # The time of their history when the store left it.
+    store_time_s: float  # At that moment.
+
+
 class GroupState(msgspec.Struct, array_like=True):
     """What one store has saved of one group."""
 
@@ -54,6 +63,18 @@ class GroupState(msgspec.Struct, array_like=True):
     staged_offsets: dict[int, float] = {}  # For each proposed successor whose rows the store has staged.
     has_lost_rows: bool = False
     has_copied_bodies: bool = False  # Since it adopted `view`.
+    segment_suffix: str = ""
+    old_segments: tuple[Segment, ...] = ()
+
+    @property
+    def segment_id(self) -> str:
+        """The value of the column `group_id` in the rows of the history of `view`."""
+        return self.view.group_id + self.segment_suffix
+
+    def get_time_s(self, store_id: StoreId, store_time_s: float) -> float:
+        """Return a lower bound on the group time, which advances only on a member."""
+        is_member = self.view.get_member(store_id) is not None
+        return max(store_time_s + self.offset_s, self.view.floor_s) if is_member else self.view.floor_s
 
     @property
     def is_sealed(self) -> bool:
@@ -68,7 +89,7 @@ class Row(NamedTuple):
     """The columns of `registers`, in the table's order."""
 
     row_id: int | None
-    group_id: str
+    segment_id: str  # The column `group_id`.
     key: str
     staged_for: int
     state: int
@@ -80,6 +101,10 @@ class Row(NamedTuple):
     checksum: int
 
     @property
+    def group_id(self) -> str:
+        return get_group_id(self.segment_id)
+
+    @property
     def is_intact(self) -> bool:
         return self.checksum == compute_hash(self[1:-1])
 
@@ -87,11 +112,15 @@ class Row(NamedTuple):
         return replace(_decode_register(self.header), key=self.key).replace_body(self.body)
 
 
-def encode_row(view: View, register: Register, staged_for: int = LIVE) -> Row:
-    key, value = register.key, register.value
+def get_group_id(segment_id: str) -> str:
+    return segment_id.partition(SEGMENT_SEPARATOR)[0]
+
+
+def encode_row(state: GroupState, register: Register, staged_for: int = LIVE, *, segment_id: str = "") -> Row:
+    key, value, view = register.key, register.value, state.view
     expires_at_ms = value.expires_at_ms if value else 0
     columns = (
-        view.group_id,
+        segment_id or state.segment_id,
         key,
         staged_for,
         int(register.state),
@@ -135,6 +164,11 @@ def read_groups(connection: sqlite3.Connection, group_ids: Iterable[str] | None 
     return {state.view.group_id: state for state in states if state}
 
 
+def _read_segment_id(connection: sqlite3.Connection, group_id: str) -> str:
+    state = read_groups(connection, [group_id]).get(group_id)
+    return state.segment_id if state else group_id
+
+
 def write_groups(connection: sqlite3.Connection, states: Iterable[GroupState]) -> None:
     encoded = [(state.view.group_id, msgspec.msgpack.encode(state)) for state in states]
     rows = [(group_id, state, compute_hash((group_id.encode(), state))) for group_id, state in encoded]
@@ -158,37 +192,70 @@ def _read_rows(
 def read_rows(
     connection: sqlite3.Connection, keys: Sequence[tuple[str, str]], *, includes_staged: bool = False
 ) -> list[Row]:
-    """Read the rows of the pairs of a group id and a key, in their order."""
+    """Read the rows of the pairs of a segment id and a key, in their order."""
     source = _LISTED_KEYS if includes_staged else _LISTED_ROWS
     return _read_rows(connection, source, [_encode_json(keys)]) if keys else []
 
 
-def read_undecided_rows(connection: sqlite3.Connection, group_id: str, *, includes_staged: bool = False) -> list[Row]:
+def read_segment_rows(connection: sqlite3.Connection, segment_id: str, after_key: str) -> list[Row]:
+    """Read one page of a segment. It ends with all the rows of its last key."""
+    source = f"{_BY_KEY} WHERE group_id = ? AND key > ? ORDER BY key LIMIT {PAGE_ROW_COUNT}"
+    if not (rows := _read_rows(connection, source, (segment_id, after_key), PAGE_BYTES)):
+        return []
+    last_rows = read_rows(connection, [(segment_id, rows[-1].key)], includes_staged=True)
+    return [row for row in rows if row.key != rows[-1].key] + last_rows
+
+
+def list_segment_ids(connection: sqlite3.Connection, group_id: str) -> list[str]:
+    """Return the group's segments that have a row."""
+    query = f"SELECT group_id FROM {_BY_KEY} WHERE group_id >= ? ORDER BY group_id LIMIT 1"
+    segment_ids, start = [], group_id
+    while (row := connection.execute(query, (start,)).fetchone()) and get_group_id(str(row[0])) == group_id:
+        if row[0] < start:
+            raise DamagedRowError
+        segment_ids.append(row[0])
+        start = f"{row[0]} "  # The lowest printable character.
+    return segment_ids
+
+
+def read_watermark_ms(connection: sqlite3.Connection, segment_id: str, horizon_ms: int) -> int:
+    """Return the latest creation time of the decided rows that expire before `horizon_ms`."""
+    query = (
+        f"SELECT json_group_array(json_array(row_id, hex(header))) FROM {_BY_EXPIRY} "
+        f"WHERE group_id = ? AND state IN ({RowState.DECIDED}, {RowState.ERASED}) AND expires_at_ms < ?"
+    )
+    items = msgspec.json.decode(connection.execute(query, (segment_id, horizon_ms)).fetchone()[0])
+    return max((_decode_header(*item).created_at_ms for item in items), default=0)
+
+
+def _decode_header(row_id: int, hex_header: str) -> Value:
+    try:
+        value = _decode_register(bytes.fromhex(hex_header)).value
+    except ValueError:
+        value = None
+    if value is None:
+        raise DamagedRowError([row_id])
+    return value
+
+
+def read_undecided_rows(connection: sqlite3.Connection, segment_id: str, *, includes_staged: bool = False) -> list[Row]:
     source = f"{_BY_EXPIRY} WHERE group_id = ? AND {_UNDECIDED} AND state != {RowState.ABSENT}"
-    return _read_rows(connection, f"{source} AND (? OR staged_for = {LIVE})", (group_id, includes_staged))
+    return _read_rows(connection, f"{source} AND (? OR staged_for = {LIVE})", (segment_id, includes_staged))
 
 
-def read_running_sizes(connection: sqlite3.Connection, group_id: str) -> dict[BodyId, int]:
+def read_running_sizes(connection: sqlite3.Connection, segment_id: str) -> dict[BodyId, int]:
     """Return the size of each body of a running request that the store has. It reads no body, and no checksum."""
     query = (
         f"SELECT json_group_array(json_array(row_id, key, hex(header), length(body))) FROM {_BY_EXPIRY} "
         f"WHERE group_id = ? AND state = {RowState.RUNNING} AND length(body)"
     )
-    sizes = {}
-    for row_id, key, header, size in msgspec.json.decode(connection.execute(query, (group_id,)).fetchone()[0]):
-        try:
-            value = _decode_register(bytes.fromhex(header)).value
-        except ValueError:
-            value = None
-        if value is None:
-            raise DamagedRowError([row_id])
-        sizes[key, value.nonce] = size
-    return sizes
+    items = msgspec.json.decode(connection.execute(query, (segment_id,)).fetchone()[0])
+    return {(key, _decode_header(row_id, header).nonce): size for row_id, key, header, size in items}
 
 
-def read_cleared_rows(connection: sqlite3.Connection, group_id: str) -> list[Row]:
+def read_cleared_rows(connection: sqlite3.Connection, segment_id: str) -> list[Row]:
     """Read the live rows without a value. One with a ballot outranks an earlier value on another member."""
-    return _read_rows(connection, f"{_BY_EXPIRY} WHERE group_id = ? AND state = {RowState.ABSENT}", (group_id,))
+    return _read_rows(connection, f"{_BY_EXPIRY} WHERE group_id = ? AND state = {RowState.ABSENT}", (segment_id,))
 
 
 def verify_rows(connection: sqlite3.Connection, after_row_id: int) -> int:
@@ -202,8 +269,7 @@ def verify_rows(connection: sqlite3.Connection, after_row_id: int) -> int:
 
 def verify_group_rows(connection: sqlite3.Connection, group_id: str, after_key: str) -> str:
     """Check the next page of the group's rows, and return its last key, or an empty string after the last page."""
-    source = f"{_BY_KEY} WHERE group_id = ? AND key > ? ORDER BY key LIMIT {PAGE_ROW_COUNT}"
-    rows = _read_rows(connection, source, (group_id, after_key), PAGE_BYTES)
+    rows = read_segment_rows(connection, _read_segment_id(connection, group_id), after_key)
     return rows[-1].key if rows else ""
 
 
@@ -221,14 +287,14 @@ def _delete_rows(connection: sqlite3.Connection, row_ids: Sequence[int]) -> None
         connection.execute(query, (_encode_json(row_ids),))
 
 
-def delete_undecided_rows(connection: sqlite3.Connection, group_id: str, *, includes_live: bool) -> None:
+def delete_undecided_rows(connection: sqlite3.Connection, segment_id: str, *, includes_live: bool) -> None:
     query = f"DELETE FROM {_BY_EXPIRY} WHERE group_id = ? AND {_UNDECIDED} AND (? OR staged_for != {LIVE})"
-    connection.execute(query, (group_id, includes_live))
+    connection.execute(query, (segment_id, includes_live))
 
 
-def delete_staged_rows(connection: sqlite3.Connection, group_id: str, key: str) -> None:
+def delete_staged_rows(connection: sqlite3.Connection, segment_id: str, key: str) -> None:
     query = f"DELETE FROM {_BY_KEY} WHERE group_id = ? AND key = ? AND staged_for != {LIVE}"
-    connection.execute(query, (group_id, key))
+    connection.execute(query, (segment_id, key))
 
 
 def _list_deletion_page(
@@ -242,50 +308,59 @@ def _list_deletion_page(
     return list(msgspec.json.decode(connection.execute(query, parameters).fetchone()[0]))
 
 
-def delete_decided_rows(connection: sqlite3.Connection, group_id: str, before_ms: float) -> int:
+def delete_decided_rows(connection: sqlite3.Connection, segment_id: str, before_ms: float) -> int:
     """Delete one page of the rows that expire before `before_ms`, and return its row count."""
     states = f"({RowState.DECIDED}, {RowState.ERASED})"
     source = f"{_BY_EXPIRY} WHERE group_id = ? AND state IN {states} AND expires_at_ms < ?"
-    row_ids = _list_deletion_page(connection, "row_id", source, (group_id, before_ms))
+    row_ids = _list_deletion_page(connection, "row_id", source, (segment_id, before_ms))
+    _delete_rows(connection, row_ids)
+    return len(row_ids)
+
+
+def delete_key_rows(connection: sqlite3.Connection, segment_id: str, keys: Sequence[str]) -> int:
+    """Delete one page of the rows of `keys`, including staged ones, and return its row count."""
+    row_ids = _list_deletion_page(connection, "row_id", _LISTED_KEYS, [_encode_json([(segment_id, k) for k in keys])])
     _delete_rows(connection, row_ids)
     return len(row_ids)
 
 
 def list_expired_keys(connection: sqlite3.Connection, times_ms: dict[str, int]) -> list[tuple[str, str]]:
-    """Return one page of the group ids and keys whose content has expired by each group's time in `times_ms`."""
+    """Return one page of the group ids and keys whose content has expired by each segment's time in `times_ms`."""
     source = (
         f"json_each(?) AS times CROSS JOIN {_BY_EXPIRY} ON group_id = times.key "
         f"AND state = {RowState.DECIDED} AND expires_at_ms <= times.value"
     )
     items = _list_deletion_page(connection, "json_array(group_id, registers.key)", source, [_encode_json(times_ms)])
-    return [(group_id, key) for group_id, key in items]
+    return [(get_group_id(segment_id), key) for segment_id, key in items]
 
 
 def list_deleted_keys(connection: sqlite3.Connection, group_id: str) -> list[str]:
     """Return the keys of the tombstones whose header has the `erasure_reason` of a DELETE."""
     query = f"SELECT key FROM {_BY_KEY} WHERE group_id = ? AND state = {RowState.ERASED} AND instr(header, ?)"
-    return [key for (key,) in connection.execute(query, (group_id, msgspec.msgpack.encode("deleted")))]
+    parameters = _read_segment_id(connection, group_id), msgspec.msgpack.encode("deleted")
+    return [key for (key,) in connection.execute(query, parameters)]
 
 
 def list_groups_with_rows(connection: sqlite3.Connection, states: Iterable[RowState]) -> set[str]:
     query = (
         f"SELECT json_group_array(group_id) FROM groups WHERE EXISTS (SELECT 1 FROM {_BY_EXPIRY} "
-        f"WHERE registers.group_id = groups.group_id AND registers.state IN ({','.join(map(str, states))}))"
+        f"WHERE registers.group_id BETWEEN groups.group_id AND groups.group_id || '{SEGMENT_SEPARATOR}~' "
+        f"AND registers.state IN ({','.join(map(str, states))}))"
     )
     return set(msgspec.json.decode(connection.execute(query).fetchone()[0]))
 
 
-def read_digests(connection: sqlite3.Connection, view: View) -> Digests:
+def read_digests(connection: sqlite3.Connection, group: GroupState) -> Digests:
     query = (
         "SELECT json_group_array(json_array(CAST(state AS INTEGER), CAST(bucket_ms AS INTEGER), "
         "CAST(hash AS INTEGER))) FROM digests WHERE group_id = ? AND bucket_ms >= ?"
     )
-    digests = connection.execute(query, (view.group_id, view.horizon_ms)).fetchone()[0]
+    digests = connection.execute(query, (group.segment_id, group.view.horizon_ms)).fetchone()[0]
     return sorted(msgspec.json.decode(digests, type=Digests))
 
 
 def list_summaries(
-    connection: sqlite3.Connection, view: View, other_digests: Digests, cursor: RowCursor
+    connection: sqlite3.Connection, group: GroupState, other_digests: Digests, cursor: RowCursor
 ) -> tuple[str, RowCursor | None]:
     """Summarize one page of the buckets that differ from `other_digests`, and return the cursor of the next page.
 
@@ -297,11 +372,11 @@ def list_summaries(
         "ORDER BY expires_at_ms, key LIMIT ?)"
     )
     summaries: list[tuple[int, int, str, int]] = []
-    for state, bucket_ms, _ in sorted(set(read_digests(connection, view)).difference(other_digests)):
-        end_ms = bucket_ms + view.bucket_ms
+    for state, bucket_ms, _ in sorted(set(read_digests(connection, group)).difference(other_digests)):
+        end_ms = bucket_ms + group.view.bucket_ms
         if (state, end_ms) > cursor[:2]:
             start = max(cursor, (state, bucket_ms, ""))[1:]
-            parameters = view.group_id, state, *start, end_ms, SUMMARY_ROW_COUNT - len(summaries)
+            parameters = group.segment_id, state, *start, end_ms, SUMMARY_ROW_COUNT - len(summaries)
             summaries += _decode_summaries(connection.execute(query, parameters).fetchone()[0])
             if len(summaries) == SUMMARY_ROW_COUNT:
                 return _encode_json(summaries), max(summaries)[:3]
@@ -309,15 +384,15 @@ def list_summaries(
 
 
 def find_outdated_rows(
-    connection: sqlite3.Connection, group_id: str, summaries: str, adds_rows: bool
+    connection: sqlite3.Connection, segment_id: str, summaries: str, adds_rows: bool
 ) -> dict[str, int]:
-    """Return the sizes of the `summaries` whose rows in this store are older, or, with `adds_rows`, missing."""
+    """Return the sizes of the `summaries` whose rows in this store may be older, or, with `adds_rows`, missing."""
     query = (
         "SELECT json_group_object(json_extract(value, '$[2]'), json_extract(value, '$[3]')) FROM json_each(?) "
         f"LEFT JOIN {_BY_KEY} ON group_id = ? AND registers.key = json_extract(value, '$[2]') WHERE coalesce("
-        f"{_UNDECIDED} OR (expires_at_ms, state) < (json_extract(value, '$[1]'), json_extract(value, '$[0]')), ?)"
+        "state < json_extract(value, '$[0]') OR expires_at_ms != json_extract(value, '$[1]'), ?)"
     )
-    return dict(msgspec.json.decode(connection.execute(query, (summaries, group_id, adds_rows)).fetchone()[0]))
+    return dict(msgspec.json.decode(connection.execute(query, (summaries, segment_id, adds_rows)).fetchone()[0]))
 
 
 def repair_tables(connection: sqlite3.Connection, damaged_row_ids: Sequence[int]) -> None:
@@ -330,7 +405,7 @@ def repair_tables(connection: sqlite3.Connection, damaged_row_ids: Sequence[int]
         raise sqlite3.DatabaseError(problem)
     states = {state.view.group_id: state for state in _decode_groups(connection, "groups") if state}
     query = "SELECT group_id FROM json_each(?) CROSS JOIN registers ON row_id = value"
-    group_ids = {group_id for (group_id,) in connection.execute(query, (_encode_json(damaged_row_ids),))}
+    group_ids = {get_group_id(str(row[0])) for row in connection.execute(query, (_encode_json(damaged_row_ids),))}
     for group_id in group_ids if group_ids <= states.keys() else states:
         states[group_id].has_lost_rows = True
     _delete_rows(connection, damaged_row_ids)

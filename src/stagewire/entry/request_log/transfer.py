@@ -17,6 +17,7 @@ from stagewire.entry.request_log.large_calls import FETCH_LANE
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import (
     CopyMode,
+    Digests,
     Done,
     FetchRows,
     ListRows,
@@ -131,7 +132,11 @@ class RowTransfer:
         """The first page lists the running rows, so one that is decided meanwhile is not missed."""
         group_id, rows, calls = view.group_id, self._context.rows, self._context.calls
         is_sealed, includes_running = mode is CopyMode.SEALED, mode >= CopyMode.ALL and cursor == FIRST_CURSOR
-        digests = await rows.run_transaction([group_id], lambda each: tables.read_digests(each.connection, view))
+
+        def read_digests(acceptor: Acceptor) -> Digests:
+            return tables.read_digests(acceptor.connection, acceptor.groups[group_id])
+
+        digests = await rows.run_transaction([group_id], read_digests)
         listing = ListRows(group_id, view.view_id, incarnation, digests, cursor, includes_running)
         page = await calls.call_store(source, listing, SummariesReply)
 
@@ -143,7 +148,7 @@ class RowTransfer:
             async with nullcontext() if is_sealed else self._fetch_semaphore.reserve_bytes(fetch.byte_count):
                 with suppress(QuorumError, DiskError):
                     reply = await calls.call_store(source, fetch, RowsReply)
-                    await self._store_rows(group_id, reply.registers, reserve_fraction)
+                    await self._store_rows(view, reply.registers, reserve_fraction)
                     return True
             return False
 
@@ -162,10 +167,10 @@ class RowTransfer:
                     self.fetching_count -= 1
         return page.cursor
 
-    async def _store_rows(self, group_id: str, registers: Sequence[Register], reserve_fraction: float) -> None:
+    async def _store_rows(self, view: View, registers: Sequence[Register], reserve_fraction: float) -> None:
         if reserve_fraction and all(register.value and register.value.erasure_reason for register in registers):
             reserve_fraction = ERASURE_RESERVE_FRACTION
         await self._context.rows.run_transaction(
-            [group_id], lambda acceptor: acceptor.store_rows(group_id, registers), reserve_fraction
+            [view.group_id], lambda acceptor: acceptor.store_rows(view, registers), reserve_fraction
         )
         self.fetched_row_count += len(registers)

@@ -16,7 +16,7 @@ from stagewire.entry.request_log.log_messages import Announcement, AnyReply, Cop
 from stagewire.entry.request_log.registers import NO_BALLOT, Register
 from stagewire.entry.request_log.store_calls import QuorumError
 from stagewire.entry.request_log.transfer import RowTransfer
-from stagewire.entry.request_log.views import MAX_ANCESTOR_COUNT, Member, TimedView, View, choose_members, compute_hash
+from stagewire.entry.request_log.views import Member, TimedView, View, choose_members, compute_hash, get_closed_view_id
 
 CHECK_INTERVAL_S = 0.5
 MAX_VIEW_AGE_S = 600.0
@@ -91,6 +91,13 @@ class ViewChanger:
             and not self._is_broken(view)
         )
 
+    def reopen_group(self, view: View) -> None:
+        """Propose members for a retired group, which lacks a row of this store."""
+        now = self._context.clock.now()
+        change = self._changes.setdefault(view.group_id, _Change(now))
+        if not change.is_running and now >= change.retry_at:
+            self._start_change(view)
+
     def _handle_store_change(self) -> None:
         for change in self._changes.values():
             change.retry_at = min(change.retry_at, self._context.clock.now() + CHECK_INTERVAL_S)
@@ -99,7 +106,7 @@ class ViewChanger:
     def _handle_view(self, view: View) -> None:
         self._changes.pop(view.group_id, None)
         self._stores.forgotten_members = {
-            each for each in self._stores.forgotten_members if each[0] not in view.ancestors
+            each for each in self._stores.forgotten_members if each[0] not in view.parent_ids
         }
         if view.get_member(self._context.store.store_id):
             self.check_requested.set()
@@ -127,7 +134,9 @@ class ViewChanger:
             return members if is_old else ()
         if excluded and len(members) < MIN_STORE_COUNT:
             return ()
-        delay_s = REPLACEMENT_DELAY_S if len(members) >= len(view.members) else SHRINK_DELAY_S
+        is_safer = (len(members) - 1) // 2 > self._groups.count_proven_members(view) - view.majority
+        adds_store = any(view.get_member(member.store_id) is None for member in members)
+        delay_s = REPLACEMENT_DELAY_S if is_safer or adds_store or len(members) >= len(view.members) else SHRINK_DELAY_S
         is_due = True
         for member in view.members:
             peer = stores.get_peer(member.store_id)
@@ -243,20 +252,24 @@ class ViewChanger:
         ballot = change.promise = (change.ballot_counter, context.create_random_id(), proposer_hash)
         change.ballot_counter += 1
         incarnation = context.store.incarnation
-        votes = await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot), members)
-        accepted = max(votes.values(), key=lambda vote: vote.ballot, default=None)
+        vote = Vote(view.group_id, view.view_id, ballot, horizon_ms=self._compute_horizon_ms(view))
+        votes = await self._collect_votes(view, vote, members)
+        is_proven = _has_proven_majority(view, votes)
+        accepted = max(votes.values(), key=lambda each: each.ballot, default=None)
         if (successor := accepted.successor if accepted else None) is None:
             if _has_lost_majority(view, votes):
-                votes |= await self._ask_former_members(Vote(view.group_id, view.view_id, ballot), votes)
+                votes |= await self._ask_former_members(vote, votes)
             registers = _merge_undecided_rows(view, votes.values())
-            successor = self._create_successor(view, members, votes, registers)
-            # An outcome that was proposed before a long outage may be below the horizon, where no store can decide it.
-            registers = [
-                each for each in registers if each.value and not 0 < each.value.expires_at_ms < successor.horizon_ms
-            ]
+            successor = self._create_successor(view, members, votes, registers, vote.horizon_ms)
+            if not is_proven:
+                successor = _close_successor(view, successor, successor.view_id, votes)
             stage = StageRows(view.group_id, view.view_id, successor, registers)
             await self._stage_successor(view, stage, votes, incarnation)
-        await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor), members)
+        elif not is_proven and successor.clock_id == view.clock_id:
+            successor = _close_successor(view, successor, get_closed_view_id(successor.view_id), votes)
+        votes = await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor), members)
+        if successor.clock_id == view.clock_id and not _has_proven_majority(view, votes):
+            raise QuorumError  # A voter has restarted since its promise, so the next attempt closes the successor.
         timed_view = TimedView(successor, successor.floor_s)
         context.views.learn_views([timed_view])
         context.stores.announce(Announcement((timed_view,)))
@@ -267,9 +280,14 @@ class ViewChanger:
             epoch=successor.epoch,
             addresses=[member.address for member in successor.members],
             may_have_lost_requests=successor.doubt_until_s > view.doubt_until_s,
+            is_closed=successor.is_closed,
             attempt=ballot[0],
             sealed_s=round(context.clock.now() - started_at, 3),
         )
+
+    def _compute_horizon_ms(self, view: View) -> int:
+        time_s = self._views.get_time_s(view.group_id) - self._context.retention_s - TOMBSTONE_MARGIN_S
+        return max(int(1000 * time_s) // view.bucket_ms * view.bucket_ms, view.horizon_ms)
 
     async def _collect_votes(self, view: View, vote: Vote, members: tuple[Member, ...]) -> dict[StoreId, VoteReply]:
         """If every member of `view` is forgotten, all the planned `members` vote instead, so that proposers agree."""
@@ -301,14 +319,19 @@ class ViewChanger:
         return votes
 
     def _create_successor(
-        self, view: View, members: tuple[Member, ...], votes: dict[StoreId, VoteReply], undecided_rows: list[Register]
+        self,
+        view: View,
+        members: tuple[Member, ...],
+        votes: dict[StoreId, VoteReply],
+        undecided_rows: list[Register],
+        horizon_ms: int,
     ) -> View:
         floor_s, retention_s = self._views.get_time_s(view.group_id), self._context.retention_s
-        horizon_ms = int(1000 * (floor_s - retention_s - TOMBSTONE_MARGIN_S)) // view.bucket_ms * view.bucket_ms
         doubt_until_s = floor_s + retention_s if _has_lost_majority(view, votes) else view.doubt_until_s
         is_empty = not undecided_rows and not any(vote.digests for vote in votes.values())
         is_empty &= not self._context.old_roster.pending_stores  # The group may still have to import requests.
-        is_superseded = any(
+        is_empty &= not self._context.pending_imports.is_pending(view.group_id)
+        is_superseded = not self._groups.admits_new_requests(view) or any(
             other.rank < view.rank and self._groups.can_accept_requests(other)
             for other in self._views.list_shard_views(view.shard)
         )
@@ -323,9 +346,10 @@ class ViewChanger:
             view_id=self._context.create_random_id(),
             members=members,
             epoch=view.epoch + 1,
-            ancestors=(view.view_id, *view.ancestors)[:MAX_ANCESTOR_COUNT],
+            parent_ids=(view.view_id,),
             floor_s=floor_s,
-            horizon_ms=max(horizon_ms, view.horizon_ms),
+            horizon_ms=horizon_ms,
+            watermark_ms=max([view.watermark_ms, *(vote.watermark_ms for vote in votes.values())]),
             doubt_until_s=doubt_until_s,
             former_stores=former_stores if len(members) == 1 else (),
             has_single_copy=has_single_copy and len(members) == 1,
@@ -368,6 +392,19 @@ def _has_rows(vote: VoteReply | None, stage: StageRows) -> bool:
     if vote is None or not set(vote.digests).issuperset(stage.required_digests):
         return False
     return {each.body_id for each in stage.registers} <= {None, *(each.body_id for each in vote.registers)}
+
+
+def _has_proven_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:
+    """If both members of a view of two vote, a proven one suffices: it is in every majority."""
+    proven_count = sum(vote.is_proven for vote in votes.values())
+    return proven_count >= view.majority or (proven_count > 0 and len(votes) == len(view.members) == 2)
+
+
+def _close_successor(view: View, successor: View, view_id: int, votes: dict[StoreId, VoteReply]) -> View:
+    """Without a proven majority, `view` may have another successor, or may still accept requests elsewhere."""
+    complete_epoch = view.complete_epoch if view.is_closed else view.epoch
+    complete_epoch = 0 if _has_lost_majority(view, votes) else complete_epoch
+    return replace(successor, view_id=view_id, clock_id=view_id, complete_epoch=complete_epoch)
 
 
 def _has_lost_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:

@@ -13,20 +13,26 @@ MAX_TIME_LAG_S = 0.1
 class ViewTable:
     """Every time that a node sends is a lower bound, so the highest one of a view is the most exact."""
 
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, get_store_id: Callable[[], StoreId]) -> None:
         self.views: dict[str, View] = {}
         self.active_views: dict[str, View] = {}  # Of the groups that have not retired.
         self.shard_digests = [0] * SHARD_COUNT
         self.subscribers: list[Callable[[View], None]] = []
-        self.is_responsive: Callable[[StoreId], bool] = lambda store_id: False
         self._clock = clock
+        self._get_store_id = get_store_id
         self._offsets_s: dict[str, float] = {}
         self._shard_views: list[list[View]] = [[] for _ in range(SHARD_COUNT)]
         self._generations = [0] * SHARD_COUNT
-        self._rivals: dict[str, dict[StoreId, View]] = {}  # The members of unrelated views.
+        self._received_times_s: dict[str, float] = {}  # Of the groups of which this store is no member.
         self._senders: set[StoreId] = set()  # The stores whose views this process has received.
 
     def get_time_s(self, group_id: str) -> float:
+        """Return a lower bound. It advances only on a member, since all members' machines may be off."""
+        time_s = self._received_times_s.get(group_id)
+        return self.estimate_time_s(group_id) if time_s is None else time_s
+
+    def estimate_time_s(self, group_id: str) -> float:
+        """Return the time for a new value. It is too high only if no member has run, and the view then ends."""
         return self._clock.now() + self._offsets_s[group_id]
 
     def get_timed_view(self, group_id: str) -> TimedView:
@@ -60,11 +66,6 @@ class ViewTable:
             if not other_digests or other_digests[view.shard] != self.shard_digests[view.shard]
         ]
 
-    def list_rival_views(self, group_id: str) -> list[View]:
-        """Return the other sides of a fork. It lasts while one of their members answers."""
-        rivals = self._rivals.get(group_id)
-        return [view for store_id, view in rivals.items() if self.is_responsive(store_id)] if rivals else []
-
     def may_be_superseded(self, group_id: str, store_id: StoreId) -> bool:
         """Return whether the other member of a view of two may have replaced `store_id` before this process started."""
         members = self.views[group_id].members
@@ -73,23 +74,22 @@ class ViewTable:
     def learn_views(self, timed_views: Iterable[TimedView], sender: StoreId = "") -> None:
         self._senders.add(sender)
         for timed_view in timed_views:
-            view, offset_s = timed_view.view, timed_view.time_s - self._clock.now()
-            known = self.views.get(view.group_id)
-            if rivals := self._rivals.get(view.group_id):
-                rivals.pop(sender, None)
-            if known is None or view.descends_from(known):
-                self._replace_view(known, view, offset_s)
-            elif known.view_id == view.view_id:
-                self._offsets_s[view.group_id] = max(self._offsets_s[view.group_id], offset_s)
-            elif not known.descends_from(view) and view.get_member(sender):
-                if any(self.is_responsive(member.store_id) for member in known.members):
-                    self._rivals.setdefault(view.group_id, {})[sender] = view
-                else:  # This node has only heard of its side, which is gone.
-                    self._replace_view(known, view, offset_s)
+            view, time_s = timed_view.view, timed_view.time_s
+            known = self.views.get(group_id := view.group_id)
+            if known is not None and known.view_id == view.view_id:
+                self._offsets_s[group_id] = max(self._offsets_s[group_id], time_s - self._clock.now())
+                if time_s > self._received_times_s.get(group_id, time_s):
+                    self._received_times_s[group_id] = time_s
+            elif known is None or view.precedence > known.precedence:
+                self._replace_view(known, view, time_s)
 
-    def _replace_view(self, known: View | None, view: View, offset_s: float) -> None:
+    def _replace_view(self, known: View | None, view: View, time_s: float) -> None:
         group_id, shard = view.group_id, view.shard
-        self.views[group_id], self._offsets_s[group_id] = view, offset_s
+        self.views[group_id], self._offsets_s[group_id] = view, time_s - self._clock.now()
+        if view.get_member(self._get_store_id()):
+            self._received_times_s.pop(group_id, None)
+        else:
+            self._received_times_s[group_id] = time_s
         self.shard_digests[shard] ^= view.view_id ^ (known.view_id if known else 0)
         self._generations[shard] = max(self._generations[shard], view.generation + 1)
         views = [other for other in self._shard_views[shard] if other.group_id != group_id]

@@ -10,7 +10,6 @@ from stagewire.entry.request_log.ids import GROUP_ID_LENGTH
 from stagewire.entry.request_log.interface import StoreId
 
 MAX_MEMBER_COUNT = 5
-MAX_ANCESTOR_COUNT = 16  # Views that are further apart count as related.
 MIN_BUCKET_S = 60.0
 BUCKETS_PER_RETENTION = 64
 
@@ -32,12 +31,25 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     view_id: int
     members: tuple[Member, ...]  # Empty once the group has retired.
     epoch: int = 0
-    ancestors: tuple[int, ...] = ()  # View ids, the parent first.
+    parent_ids: tuple[int, ...] = ()  # The id of the view that it succeeds. Format 4 also listed earlier ones.
     floor_s: float = 0.0  # When the view was proposed.
     horizon_ms: int = 0  # A row that expired earlier counts as absent. It is a multiple of `bucket_ms`.
     doubt_until_s: float = 0.0  # Until then, an absent request may have been lost.
     former_stores: tuple[StoreId, ...] = ()  # Of the last view with several members, if this one has only one.
     has_single_copy: bool = False  # Its only member may have inherited a failed write, which no other store had.
+    clock_id: int = 0  # The id of the last view in its history that was chosen without a proven majority, if any.
+    complete_epoch: int = 0  # Its history has every write that an open view of a lower epoch acknowledged.
+    watermark_ms: int = 0  # The latest creation time of a request whose tombstone its history has dropped.
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether the group may have another history, in which case it leaves new requests to another group."""
+        return self.clock_id != 0
+
+    @property
+    def precedence(self) -> tuple[bool, int, int]:
+        """Of two views of one group, the higher one wins, whether or not it descends from the other."""
+        return self.is_closed, self.epoch, self.view_id
 
     @property
     def majority(self) -> int:
@@ -53,9 +65,12 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
                 return member
         return None
 
-    def descends_from(self, other: "View") -> bool:
-        distance = self.epoch - other.epoch
-        return distance > len(self.ancestors) or (distance > 0 and self.ancestors[distance - 1] == other.view_id)
+    def continues_history(self, earlier: "View") -> bool:
+        """Return whether this view provably descends from a successor of `earlier`, which has a lower precedence.
+
+        The views with one `clock_id` form one chain, because proven majorities chose them.
+        """
+        return self.clock_id == earlier.clock_id or (not earlier.is_closed and earlier.epoch < self.complete_epoch)
 
 
 class TimedView(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -66,6 +81,11 @@ class TimedView(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def compute_hash(value: object) -> int:
     """Return 62 bits, so that the sum of two hashes fits in an SQLite integer."""
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(value)) >> 2
+
+
+def get_closed_view_id(view_id: int) -> int:
+    """Return the id that an accepted successor gets if a quorum without a proven majority completes its choice."""
+    return compute_hash(("closed", view_id))
 
 
 def create_first_view(shard: int, generation: int, members: tuple[Member, ...], retention_s: float) -> View:

@@ -100,9 +100,7 @@ class Importer:
         if not missing_stores or self._stores.uptime_s < GROUP_TIMEOUT_S:
             return []
         addresses = sorted(map(self._roster.get_address, missing_stores))
-        return [
-            BlockedGroup(OLD_REQUESTS_GROUP_ID, -1, addresses, False, self._describe_missing_stores(missing_stores))
-        ]
+        return [BlockedGroup(OLD_REQUESTS_GROUP_ID, -1, addresses, self._describe_missing_stores(missing_stores))]
 
     def forget_stores(self, address: str) -> int:
         """Return the number of silent old stores at `address`, which may also be a store id."""
