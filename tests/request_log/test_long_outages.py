@@ -30,7 +30,7 @@ def test_replaced_member_of_two_does_not_serve_a_deleted_request_when_it_returns
         assert first.read_request(request).status == "erased"
 
 
-def test_outcome_that_stays_proposed_until_the_horizon_passes_it_is_erased(monkeypatch):
+def test_outcome_that_stays_proposed_until_the_horizon_passes_it_is_reported_and_then_erased(monkeypatch):
     for name in ("MAX_VIEW_AGE_S", "TOMBSTONE_MARGIN_S"):
         monkeypatch.setattr(view_change, name, 10.0)
     monkeypatch.setattr(views, "MIN_BUCKET_S", 1.0)
@@ -47,7 +47,7 @@ def test_outcome_that_stays_proposed_until_the_horizon_passes_it_is_erased(monke
         for node in others:
             cluster.restart_node(node)
         cluster.wait_until_stable()
-        assert first.read_request(request) is None
+        assert first.read_request(request).status == "decided"
         cluster.world.run_for(15)
         assert not any(node.log.unfinished_ids for node in cluster.nodes)
         assert not any(b"decided record" in node.disk.durable_image for node in cluster.nodes)

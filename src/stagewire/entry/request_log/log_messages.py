@@ -13,7 +13,7 @@ from stagewire.entry.request_log.disk_space import (
 from stagewire.entry.request_log.interface import Ballot, StoreId
 from stagewire.entry.request_log.old_roster import RosterState
 from stagewire.entry.request_log.registers import BodyId, Register, Value
-from stagewire.entry.request_log.views import TimedView, View
+from stagewire.entry.request_log.views import Member, TimedView, View
 
 LOG_ACTOR_ID = "request-log"
 
@@ -233,8 +233,17 @@ class StatusReply(Message, tag="log_status_reply"):
     old_roster: RosterState | None  # If its digest differs.
 
 
+class AbsentMember(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A former member that has not returned since its group replaced it. It is part of the storage format."""
+
+    group_id: str
+    member: Member
+    stopped_at_ms: int  # Group time. It has erased what expired earlier.
+
+
 class Announcement(Message, tag="log_announcement"):
     views: tuple[TimedView, ...] = ()
     forgotten_members: tuple[tuple[int, StoreId], ...] = ()  # With the id of their view.
     has_new_status: bool = False
     import_duration_s: float | None = None  # For how long the sender may import rows into the groups of `views`.
+    absent_members: tuple[AbsentMember, ...] = ()

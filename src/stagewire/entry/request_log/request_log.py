@@ -9,6 +9,7 @@ import msgspec
 
 from stagewire.actor import ActorAddress, ActorSystem, Message
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.absent_stores import AbsentStores
 from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.disk import Disk, DiskError
 from stagewire.entry.request_log.duplicates import DuplicateFinder
@@ -50,6 +51,7 @@ class _LogActor(LargeCallActor):
         super().__init__(system, LOG_ACTOR_ID)
         self.context = LogContext(self, disk, retention_s)
         self.transfer = RowTransfer(self.context)
+        self.absent_stores = AbsentStores(self.context)  # It sees each view before `view_changer` does.
         self.view_changer = ViewChanger(self.context, self.transfer)
         self.started = asyncio.Event()
 
@@ -64,6 +66,8 @@ class _LogActor(LargeCallActor):
                 self.context.pending_imports.expect_import(
                     each.view.group_id, sender.node_id, message.import_duration_s
                 )
+            if message.absent_members:
+                self.absent_stores.add_members(message.absent_members)
             if message.has_new_status:
                 stores.request_status(sender.node_id)
 
@@ -125,6 +129,7 @@ class RequestLog:
         await self._importer.start()
         context.rows.subscribers = subscribers
         self.stores.start()
+        self._actor.absent_stores.start()
         self._actor.started.set()
         self._maintenance.start()
         self._actor.spawn_task(self._segment_importer.import_segments())
@@ -300,12 +305,13 @@ class RequestLog:
         self.stores.forgotten_members.update((view.view_id, member.store_id) for view, member in missing)
         self.stores.announce(Announcement(forgotten_members=tuple(sorted(self.stores.forgotten_members))))
         self._actor.view_changer.check_requested.set()
+        absent_count = self._actor.absent_stores.forget_stores(address)
         deadline = self.context.clock.now() + FORGET_TIMEOUT_S
         while self.context.clock.now() < deadline and any(
             self._views.views[view.group_id] is view and self._groups.can_change_view(view) for view, _ in missing
         ):
             await asyncio.sleep(POLL_INTERVAL_S)
-        return len(missing) or old_store_count
+        return len(missing) or old_store_count or absent_count
 
     def begin_drain(self, *, may_return: bool = False) -> None:
         """Leave every group that has another store to continue it. Until then, this store serves as before.
@@ -336,7 +342,9 @@ class RequestLog:
                 return self._groups.describe_group(view).message
             if has_content and (is_awaited or self._groups.awaits_space(view)):
                 return "too few other entry nodes can store its requests; start one, or free space on their disks"
-        return None
+        if any(peer is not self.stores.local_peer for peer in self.stores.list_writable_stores()):
+            return None
+        return await self._actor.absent_stores.describe_missed_deletes()
 
     def can_hand_over(self) -> bool:
         """Return whether a view change that lets this store leave is possible now, so that waiting is useful."""

@@ -334,10 +334,11 @@ def list_expired_keys(connection: sqlite3.Connection, times_ms: dict[str, int]) 
     return [(get_group_id(segment_id), key) for segment_id, key in items]
 
 
-def list_deleted_keys(connection: sqlite3.Connection, group_id: str) -> list[str]:
+def list_deleted_keys(connection: sqlite3.Connection, group_id: str, min_expiry_ms: int = 0) -> list[str]:
     """Return the keys of the tombstones whose header has the `erasure_reason` of a DELETE."""
-    query = f"SELECT key FROM {_BY_KEY} WHERE group_id = ? AND state = {RowState.ERASED} AND instr(header, ?)"
-    parameters = _read_segment_id(connection, group_id), msgspec.msgpack.encode("deleted")
+    condition = f"group_id = ? AND state = {RowState.ERASED} AND expires_at_ms >= ? AND instr(header, ?)"
+    query = f"SELECT key FROM {_BY_KEY} WHERE {condition}"
+    parameters = _read_segment_id(connection, group_id), min_expiry_ms, msgspec.msgpack.encode("deleted")
     return [key for (key,) in connection.execute(query, parameters)]
 
 
