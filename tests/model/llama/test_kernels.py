@@ -200,3 +200,19 @@ def test_locked_cache_delays_only_the_first_kernel(tmp_path, monkeypatch):
             monkeypatch.setattr(compiler, "LOCK_TIMEOUT_S", timeout_s)
             assert compiler._compile_function.__wrapped__(write_one).address
     assert not list(tmp_path.rglob("*.nbc"))
+
+
+@pytest.mark.parametrize("suffix", [".nbc", ".nbi", ".checksums"])
+def test_cache_file_with_a_flipped_bit_is_compiled_again(tmp_path, suffix):
+    def count_compilations():
+        with start_script(ROUNDING_SCRIPT, NUMBA_CACHE_DIR=str(tmp_path), NUMBA_DEBUG_CACHE="1") as process:
+            output = process.communicate()[0]
+        assert process.returncode == 0
+        return output.count(b"data saved")
+
+    assert count_compilations() == 1
+    [path] = tmp_path.rglob(f"*{suffix}")
+    content = bytearray(path.read_bytes())
+    content[content.find(b"\x7fELF") + 70] ^= 1  # In a data file, the machine code follows a header of 64 bytes.
+    path.write_bytes(content)
+    assert [count_compilations(), count_compilations()] == [1, 0]

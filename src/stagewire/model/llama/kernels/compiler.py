@@ -5,6 +5,7 @@ import ctypes
 import functools
 import hashlib
 import os
+import shutil
 import sys
 import typing
 from collections.abc import Callable, Iterator
@@ -16,10 +17,12 @@ import llvmlite
 import numba
 from numba import types
 from numba.core.compiler_lock import global_compiler_lock
+from xxhash import xxh3_128_digest
 
 from stagewire.model.llama.kernels.amx import HAS_AMX
 from stagewire.model.llama.kernels.emitters import TARGET
 from stagewire.model.llama.kernels.intrinsics import Pointer
+from stagewire.model.llama.records import read_record, write_record
 
 Float32Pointer = Annotated[Pointer, types.float32]
 Int16Pointer = Annotated[Pointer, types.int16]
@@ -30,6 +33,7 @@ BytePointer = Annotated[Pointer, types.int8]
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _OPTIONS = {"error_model": "numpy", "_nrt": False}  # No exceptions and no allocation, so nothing needs the GIL.
 LOCK_TIMEOUT_S = 10.0  # Twice the time that the slowest kernel takes to compile.
+_CHECKSUMS_SUFFIX = ".checksums"
 _blocked_directories: set[Path] = set()  # A paused process may hold their locks, so later kernels do not wait again.
 
 
@@ -69,15 +73,30 @@ def _convert_annotations(owner: Any) -> list[Any]:
 @functools.cache
 def _compile_function(function: Callable[..., None]) -> Any:
     signature = types.void(*_convert_annotations(function))
-    # An unusable cache costs only time: the directory may be read-only, full or locked, or a file truncated.
+    # An unusable cache costs only time: the directory may be read-only, full or locked, or a file unreadable.
     with contextlib.suppress(Exception), _lock_cache_entry(function.__name__) as directory:
-        try:
-            return numba.cfunc(signature, cache=True, **_OPTIONS)(function)
-        except Exception:
-            for path in directory.glob("*/*.nb[ic]"):
-                path.unlink()
-            raise
+        _delete_damaged_entry(directory)
+        kernel = numba.cfunc(signature, cache=True, **_OPTIONS)(function)
+        if not kernel.cache_hits:
+            write_record(directory.with_suffix(_CHECKSUMS_SUFFIX), _compute_checksums(directory))
+        return kernel
     return numba.cfunc(signature, **_OPTIONS)(function)
+
+
+def _delete_damaged_entry(directory: Path) -> None:
+    """numba runs whatever machine code its files have. Raises `OSError` if a damaged file remains."""
+    with contextlib.suppress(OSError):
+        if _compute_checksums(directory) == read_record(directory.with_suffix(_CHECKSUMS_SUFFIX), dict[str, bytes]):
+            return
+    if directory.exists():
+        shutil.rmtree(directory)
+
+
+def _compute_checksums(directory: Path) -> dict[str, bytes]:
+    """numba creates one subdirectory for each installation of this package."""
+    subdirectories = directory.iterdir()  # Unlike `glob`, it raises if a directory is unreadable.
+    paths = (path for subdirectory in subdirectories for path in subdirectory.iterdir())
+    return {str(path.relative_to(directory)): xxh3_128_digest(path.read_bytes()) for path in paths}
 
 
 def get_cache_directory() -> Path:
@@ -95,7 +114,7 @@ def _compute_build_digest() -> str:
 
 
 def is_cached(function: Callable[..., None]) -> bool:
-    return any(get_cache_directory().glob(f"*/*.{function.__name__}-*.nbi"))
+    return (get_cache_directory() / f"{function.__name__}{_CHECKSUMS_SUFFIX}").exists()
 
 
 def create_cache_lock(name: str) -> filelock.BaseFileLock:
@@ -106,9 +125,9 @@ def create_cache_lock(name: str) -> filelock.BaseFileLock:
 
 @contextlib.contextmanager
 def _lock_cache_entry(name: str) -> Iterator[Path]:
-    """Direct numba to this build's cache. While one process compiles a kernel, the others wait for its result.
+    """Direct numba to the directory of the kernels named `name`. While one process compiles, the others wait for it.
 
-    numba's index of a function is unsafe with two writers.
+    numba's index of a function is unsafe with two writers. Its other locators would select unverified directories.
     """
     directory = get_cache_directory()
     try:
@@ -117,8 +136,10 @@ def _lock_cache_entry(name: str) -> Iterator[Path]:
         _blocked_directories.add(directory)
         raise
     with lock, global_compiler_lock:
-        previous_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
+        config = numba.config
+        previous_settings = config.CACHE_DIR, config.CACHE_LOCATOR_CLASSES
+        config.CACHE_DIR, config.CACHE_LOCATOR_CLASSES = str(directory / name), "UserProvidedCacheLocator"
         try:
-            yield directory
+            yield directory / name
         finally:
-            numba.config.CACHE_DIR = previous_directory
+            config.CACHE_DIR, config.CACHE_LOCATOR_CLASSES = previous_settings
