@@ -357,3 +357,35 @@ def test_slow_kernels_are_compiled_by_one_group_of_processes_unless_they_are_cac
     assert count_processes() == 2
     with filelock.FileLock(precompilation.create_cache_lock("processes").lock_file):
         assert count_processes() == 0
+
+
+@pytest.mark.parametrize("source", ["cache", "peer", "peer_of_partial_copy"])
+def test_edited_copy_does_not_get_the_weights_of_the_original(tmp_path, monkeypatch, source, expected_output):
+    """The edit keeps the size and the modification time, and no sample finds it."""
+    monkeypatch.setattr(directory_manifest, "SAMPLE_COUNT", 1)
+    original = write_model(tmp_path / "original", is_sharded=True)
+    if source == "peer_of_partial_copy":  # The stage has a tensor in a second file.
+        tensors = safetensors_numpy.load_file(original / "1.safetensors")
+        index = json.loads((index_path := original / "model.safetensors.index.json").read_text())
+        index["weight_map"][name := min(tensors)] = "absent.safetensors"
+        safetensors_numpy.save_file({name: tensors[name]}, original / "absent.safetensors")
+        os.utime(original / "absent.safetensors", (10**9, 10**9))
+        index_path.write_text(json.dumps(index))
+    load_stage(backend := open_backend(original))
+    peer = Peer(backend)
+
+    def open_copy(name):
+        backend = open_backend(tmp_path / name)
+        if source != "cache":
+            backend.connect_peers(peer)
+        return backend
+
+    for name in ("intact", "edited"):
+        shutil.copytree(original, tmp_path / name, ignore=shutil.ignore_patterns("absent.*"))
+    damage_file(tmp_path / "edited/1.safetensors", -1)
+    assert compute_output(load_stage(open_copy("intact"))) == expected_output
+    for _ in range(2):
+        with pytest.raises(UsageError, match=r"delete any \*.stagewire-manifest"):
+            load_stage(open_copy("edited"))
+    (tmp_path / "edited/model.stagewire-manifest").unlink()
+    assert open_copy("edited").fingerprint != backend.fingerprint

@@ -41,6 +41,12 @@ class DirectoryFiles:
         digests += [("" if gguf_names else name, item.digest) for name, item in sorted(self._manifest.items())]
         parts = (name.encode() + bytes.fromhex(digest) for name, digest in digests)
         self.identity = hashlib.sha256(b"".join(parts)).hexdigest()
+        # The inode and the change time of each copy of which only samples have been compared with the manifest.
+        self.sampled_files = {
+            name: (item.inode, item.ctime_ns)
+            for name, item in sorted(self._manifest.items())
+            if not item.is_hashed and self.is_local(name)
+        }
 
     def has_file(self, file_name: str) -> bool:
         return file_name in self._text_digests or file_name in self._manifest

@@ -47,7 +47,7 @@ def load_manifest(directory: Path, manifest_name: str, file_names: Collection[st
             write_record(local_path, found)
         for manifest in () if is_complete else (shared, local):
             if manifest and all(name in manifest and manifest[name].digest == found[name].digest for name in found):
-                return manifest
+                return manifest | found
         return found
 
     if (manifest := find_recorded()).keys() >= statuses.keys():
@@ -73,13 +73,15 @@ def _select_checksums(
         item if item and (item.size, item.mtime_ns) == (status.st_size, status.st_mtime_ns) else None
         for item in (local, shared)
     )
+    if local and not local.is_hashed and (shared is None or shared.digest != local.digest):
+        local = None  # The manifest from which it was copied has been deleted or replaced.
     for checksums in (local, shared):
         if checksums and (checksums.inode, checksums.ctime_ns) == (status.st_ino, status.st_ctime_ns):
             return checksums
     has_changed = local is not None or (shared is not None and shared.inode == status.st_ino)
     if shared is None or has_changed or not _has_sampled_chunks(path, shared):
         return None
-    return replace(shared, inode=status.st_ino, ctime_ns=status.st_ctime_ns)
+    return replace(shared, inode=status.st_ino, ctime_ns=status.st_ctime_ns, is_hashed=False)
 
 
 def _has_sampled_chunks(path: Path, checksums: FileChecksums) -> bool:

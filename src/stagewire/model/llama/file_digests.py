@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -30,6 +31,7 @@ class FileChecksums(msgspec.Struct, frozen=True):
     ctime_ns: int
     inode: int
     chunks: bytes  # The checksum of each `CHUNK_BYTES`.
+    is_hashed: bool = False  # Otherwise they may be those of another file, from which the file was copied.
 
 
 class FileDigests:
@@ -64,7 +66,7 @@ class FileDigests:
                     chunks += xxh3_64_digest(buffer[:byte_count])
                     monitor.add_bytes("verifying", finished_bytes=byte_count)
             metadata = status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino
-            cache[key] = FileChecksums(hasher.hexdigest(), *metadata, bytes(chunks))
+            cache[key] = FileChecksums(hasher.hexdigest(), *metadata, bytes(chunks), is_hashed=True)
         return cache[key]
 
 
@@ -95,8 +97,9 @@ class VerifiedFile:
                 )
         return buffer[skipped_bytes : skipped_bytes + byte_count]
 
-    def iterate_chunks(self) -> Iterator[bytes]:
-        for offset in range(0, self.size, CHUNK_BYTES):
+    def iterate_chunks(self, start: int = 0, byte_count: int = sys.maxsize) -> Iterator[bytes]:
+        """Yield each chunk that has one of the `byte_count` bytes from `start`."""
+        for offset in range(start - start % CHUNK_BYTES, min(self.size, start + byte_count), CHUNK_BYTES):
             yield self.read_bytes(offset, min(CHUNK_BYTES, self.size - offset)).tobytes()
 
     def prefetch_ranges(self, byte_ranges: Iterable[range]) -> None:

@@ -14,6 +14,7 @@ import numpy as np
 from stagewire.errors import UsageError
 from stagewire.model.llama.architecture import Architecture
 from stagewire.model.llama.checkpoint import Checkpoint, convert_to_floats
+from stagewire.model.llama.directory_files import DirectoryFiles
 from stagewire.model.llama.file_digests import DamagedFileError
 from stagewire.model.llama.files import ModelFiles
 from stagewire.model.llama.gguf.checkpoint import GgufCheckpoint
@@ -53,7 +54,11 @@ class StageSpec(msgspec.Struct, frozen=True):
 
 
 class StageLoader:
-    """The order is: the weight cache, local files, a peer of this site, a download, and any peer."""
+    """The order is: the weight cache, local files, a peer of this site, a download, and any peer.
+
+    A sampled file may be an edited copy with the original's fingerprint. So its tensors are verified before a peer is
+    asked, and the cache supplies only weights that were loaded beside that very file.
+    """
 
     def __init__(self, spec: StageSpec, files: ModelFiles, cache: WeightCache, peers: WeightPeers | None) -> None:
         self._spec = spec
@@ -61,8 +66,9 @@ class StageLoader:
         self._stored_files = get_stored_files(files)
         self._cache = cache
         self._peers = peers
-        self._name = f"{spec.fingerprint}/{spec.stage_index}"
-        self._key = f"{self._name}/{get_packing_key()}/{_compute_code_digest()}"
+        self._sampled_files = stored.sampled_files if isinstance(stored := self._stored_files, DirectoryFiles) else {}
+        self._name = f"{spec.fingerprint}/{spec.stage_index}{self._sampled_files or ''}"
+        self._key = f"{spec.fingerprint}/{spec.stage_index}/{get_packing_key()}/{_compute_code_digest()}"
         self._preparation = start_thread(self._prepare_stage)  # Compiling overlaps a download.
 
     def load_stage(self) -> LlamaStage:
@@ -82,6 +88,7 @@ class StageLoader:
     def _load_uncached_stage(self) -> LlamaStage:
         if self._has_local_files() and (stage := self._pack_intact_stage()):
             return stage
+        self._verify_sampled_tensors()
         if stage := self._fetch_stage(is_site_only=True):
             return stage
         try:
@@ -102,6 +109,15 @@ class StageLoader:
             return all(map(files.is_local, checkpoint.list_files(self._list_tensors(checkpoint))))
         return False
 
+    def _verify_sampled_tensors(self) -> None:
+        if not self._sampled_files:
+            return
+        checkpoint = open_checkpoint(self._files, self._spec.architecture)
+        names = [name for name in self._list_tensors(checkpoint) if checkpoint.file_names[name] in self._sampled_files]
+        for tensor in map(checkpoint.locate_tensor, names):
+            for _ in checkpoint.open_file(tensor.file_name).iterate_chunks(tensor.offset, tensor.byte_count):
+                current_monitor.get().check_superseded()
+
     def _list_tensors(self, checkpoint: Checkpoint) -> list[str]:
         return checkpoint.list_stage_tensors(self._spec.layers, self._spec.architecture.num_hidden_layers)
 
@@ -109,6 +125,8 @@ class StageLoader:
         try:
             return self._pack_stage()
         except DamagedFileError as error:
+            if self._sampled_files:
+                raise
             write_event("model_file_failed", stage=self._spec.stage_index, detail=str(error))
             self._stored_files.distrust_files()
             return None
