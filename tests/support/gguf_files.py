@@ -40,7 +40,8 @@ def write_gguf(path, architecture, metadata, tensors, split_tensor_count=0):
     """`tensors` has the bytes or floats of each tensor, with its type. Return the path of the first file."""
     writer = gguf.GGUFWriter(path, architecture, split_max_tensors=split_tensor_count)
     for key, value in metadata.items():
-        writer.add_key_value(key, value, gguf.GGUFValueType.get_type(value))
+        value_type = gguf.GGUFValueType.UINT32 if type(value) is int else gguf.GGUFValueType.get_type(value)
+        writer.add_key_value(key, value, value_type)
     for name, (data, tensor_type) in tensors.items():
         writer.add_tensor(name, data, raw_dtype=tensor_type)
     writer.write_header_to_file()

@@ -264,3 +264,8 @@ def test_mirror_without_digests_replaces_a_damaged_copy_which_then_works_offline
     with serve_hub({COMMIT: {"model.safetensors": b"intact"}}) as variables:
         assert read_cached_file(tmp_path, "model.safetensors", **variables).stdout == "intact\n"
     assert read_cached_file(tmp_path, "model.safetensors").stdout == "intact\n"
+
+
+def test_requests_of_release_0_5_share_the_tokenizer_but_not_the_fingerprint(tmp_path):
+    backend, fingerprint = create_directory_backend(tmp_path), "transformers/2/4173c93454c390515d1dea0c/62b6f2afc1e2"
+    assert backend.shares_tokenizer(fingerprint) and backend.fingerprint != fingerprint

@@ -17,7 +17,7 @@ pytestmark = pytest.mark.extended
 gguf = pytest.importorskip("gguf")
 
 import ml_dtypes  # noqa: E402
-from huggingface_hub import constants  # noqa: E402
+from huggingface_hub import constants, hf_hub_download  # noqa: E402
 from safetensors.numpy import load_file, save_file  # noqa: E402
 
 from stagewire.model.llama.checkpoint import convert_to_floats  # noqa: E402
@@ -127,7 +127,9 @@ def test_quantized_gguf_file_computes_the_logits_of_its_dequantized_weights(tmp_
 @pytest.mark.parametrize("family", ["qwen", "mistral"])
 def test_gguf_file_has_the_tokenizer_of_its_checkpoint(tmp_path, llama, family):
     model = tiny_models.TinyModel(tmp_path, family)
-    path = convert_model(tmp_path, *llama, gguf_files.translate_tokenizer(tmp_path))
+    # Without this key, the text after a control token gets a space, as in llama.cpp.
+    scheme = {"tokenizer.ggml.metaspace.prepend_scheme": "first"} if family == "mistral" else {}
+    path = convert_model(tmp_path, *llama, gguf_files.translate_tokenizer(tmp_path) | scheme)
     tokenizer, expected = TransformersTokenizer(open_model_files(str(path), None)), model.tokenizer
     text = f"Hello there, the 12 Parisians\n\n are <think> [INST] fine: 波浪 {tiny_models.FAMILIES[family][1][1]}"
     assert (token_ids := tokenizer.encode_text(text)) == expected.encode_text(text)
@@ -236,3 +238,58 @@ def test_other_quantization_is_refused_by_name(tmp_path, quantization_config, ex
     (tmp_path / "config.json").write_text(json.dumps(CONFIG_JSON | {"quantization_config": quantization_config}))
     with pytest.raises(UsageError, match=expected_message):
         open_backend(tmp_path)
+
+
+@pytest.mark.parametrize("module", ["self_attn.o_proj", "self_attn.v_proj", "mlp.down_proj"])
+def test_single_bias_of_a_gguf_file_is_applied(tmp_path, module):
+    config, tensors = save_random_model(tmp_path, attention_bias=True, mlp_bias=True)
+    tensors = {name: item for name, item in tensors.items() if "bias" not in name or f"1.{module}" in name}
+    save_file(tensors, tmp_path / "model.safetensors")
+    assert (
+        compute_relative_error(compute_logits(convert_model(tmp_path, config, tensors)), compute_logits(tmp_path))
+        < 1e-5
+    )
+
+
+@pytest.mark.parametrize(
+    ("model_type", "metadata", "tensor_name", "expected_message"),
+    [
+        ("llama", {"llama.rope.scaling.yarn_attn_factor": 0.9}, None, "yarn_attn_factor"),
+        ("llama", {}, "blk.1.post_attention_norm.weight", "post_attention_norm"),
+        ("llama", {}, "blk.2.attn_norm.weight", "blk.2.attn_norm"),
+        ("qwen2", {}, "blk.1.attn_output.bias", "o_proj.bias"),
+        ("qwen2", {}, "blk.1.ffn_down.bias", "down_proj.bias"),
+    ],
+)
+def test_gguf_content_that_would_be_ignored_is_refused(tmp_path, model_type, metadata, tensor_name, expected_message):
+    tensors = {tensor_name: np.ones(SIZES["hidden_size"], np.float32)} if tensor_name else {}
+    with pytest.raises(UsageError, match=expected_message):
+        compute_logits(convert_model(tmp_path, *save_random_model(tmp_path, model_type), metadata, tensors))
+
+
+def test_gguf_file_that_another_program_has_cached_loads_offline(tmp_path, llama, monkeypatch):
+    path = convert_model(tmp_path, *llama)
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "hub"))
+    with serve_hub({"a" * 40: {path.name: path.read_bytes()}}) as variables:
+        select_hub(monkeypatch, variables)
+        hf_hub_download("owner/model", path.name)
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    assert np.array_equal(compute_logits("owner/model", file=path.name), compute_logits(path))
+
+
+@pytest.mark.parametrize(
+    "options", [{"quant_method": "fp8"}, {"quant_method": "compressed-tensors", "format": "naive-quantized"}]
+)
+def test_fp8_checkpoint_may_have_exponents_as_scales_and_activation_scales(tmp_path, options):
+    config, tensors = save_random_model(tmp_path)
+    stored = dict(tensors)
+    for name in [name for name in tensors if name.endswith("_proj.weight")]:
+        stored[name] = (tensors[name] * 64).astype(ml_dtypes.float8_e4m3fn)
+        stored[f"{name}_scale_inv"] = np.full((1, 1), 1 / 64, ml_dtypes.float8_e8m0fnu)
+        stored[name.replace(".weight", ".activation_scale")] = np.ones(1, np.float32)
+        tensors[name] = (stored[name].astype(np.float32) / 64).astype(ml_dtypes.bfloat16)
+    save_file(tensors, tmp_path / "model.safetensors")
+    expected_logits = compute_logits(tmp_path)
+    save_file(stored, tmp_path / "model.safetensors")
+    (tmp_path / "config.json").write_text(json.dumps(config | {"quantization_config": options}))
+    assert np.array_equal(compute_logits(tmp_path), expected_logits)

@@ -162,7 +162,7 @@ class ChatFormat:
         variables: JsonObject = {}
         if effort is not None and "reasoning_effort" in names:
             variables["reasoning_effort"] = effort
-        elif effort is not None and "enable_thinking" in names:
+        if effort is not None and "enable_thinking" in names:
             variables["enable_thinking"] = effort != "none"
         return variables | conversation.template_variables
 

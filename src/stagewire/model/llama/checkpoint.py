@@ -24,9 +24,6 @@ FLOAT_TYPES: dict[str, np.dtype] = {
 }
 
 _LAYER_PREFIX = re.compile(r"(?:model\.)?layers\.(\d+)\.")
-# The transformers library also ignores a bias that config.json disables, and the buffers that old versions saved.
-# The scales are those with which a GPU rounds activations, keys and values to 8 bits.
-_IGNORED_TENSOR = re.compile(r"_proj\.bias$|\.rotary_emb\.|\.(input|[qkv]|kv)_scale$")
 _EMBEDDING, _HEAD, _NORM = "model.embed_tokens.weight", "lm_head.weight", "model.norm.weight"
 
 
@@ -104,8 +101,12 @@ class Checkpoint(abc.ABC):
     def check_unused_tensors(self, layer_indexes: range) -> None:
         """Call this after loading the layers. A further tensor in one of them belongs to another architecture."""
         for name in sorted(self._list_layer_tensors(layer_indexes)):
-            if name not in self._loaded_names and not _IGNORED_TENSOR.search(name):
+            if name not in self._loaded_names and not self.is_ignored(name):
                 raise UsageError(f"the model {self.files.name!r} has the tensor {name}, which its model_type lacks")
+
+    def is_ignored(self, name: str) -> bool:
+        """Return whether the format's reference implementation gives the same output without the tensor `name`."""
+        return False
 
     @abc.abstractmethod
     def locate_tensor(self, name: str) -> StoredTensor: ...

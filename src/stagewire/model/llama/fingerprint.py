@@ -23,8 +23,8 @@ FEATURE_DIGESTS = {
     "Q4_K": dict.fromkeys(ARITHMETIC_DIGESTS, "fb2c003f3255253d"),
 }
 # Raise the number when the sampler selects other tokens. The masks of llguidance select tokens too.
-_SAMPLER_VERSION = f"2/{version('llguidance')}"
-_READER_VERSION = "1"  # Raise it when the same GGUF file or FP8 checkpoint gives other weights or parameters.
+_SAMPLER_VERSION = f"3/{version('llguidance')}"
+_READER_VERSION = "2"  # Raise it when the same GGUF file or FP8 checkpoint gives other weights or parameters.
 _VERSION_0_2_ARITHMETIC_DIGEST = "faa0b0e5bedec32f"
 
 

@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from huggingface_hub import constants, model_info, try_to_load_from_cache
+from huggingface_hub import constants, model_info
+from huggingface_hub.utils import validate_repo_id
 
 from stagewire.errors import UsageError
 from stagewire.model.backends import COMMIT_VARIABLE
@@ -75,8 +76,8 @@ def _resolve_revision(repository: str, revision: str) -> Commit:
     """
     description = f"model.name {repository!r} is not a directory, and its lookup on the Hub failed"
     with translate_hub_errors(description):
-        config_path = try_to_load_from_cache(repository, constants.CONFIG_NAME, revision=revision)
-    snapshot = Path(config_path).parent if isinstance(config_path, str) else None
+        validate_repo_id(repository)
+    snapshot = _find_snapshot(repository, revision)
     known_commit = _read_commit(repository, revision)
     if not known_commit and snapshot and (tree := read_tree(repository, snapshot.name)):
         known_commit = Commit(snapshot.name, list(tree))
@@ -91,6 +92,15 @@ def _resolve_revision(repository: str, revision: str) -> Commit:
         if snapshot is None or isinstance(error, TransientHubError):
             raise
         return Commit(snapshot.name, [str(path.relative_to(snapshot)) for path in snapshot.rglob("*")], is_partial=True)
+
+
+def _find_snapshot(repository: str, revision: str) -> Path | None:
+    """The library finds one only by the name of a file, and no file is in every repository."""
+    directory = get_cache_directory(repository)
+    with contextlib.suppress(OSError, ValueError):
+        revision = (directory / "refs" / revision).read_text()
+    snapshot = directory / "snapshots" / revision
+    return snapshot if _COMMIT_PATTERN.fullmatch(revision) and os.path.isdir(snapshot) else None
 
 
 def _read_commit(repository: str, revision: str) -> Commit | None:

@@ -5,6 +5,7 @@ import msgspec
 from stagewire.errors import UsageError
 
 _METHODS = ("fp8", "fbgemm_fp8", "compressed-tensors")
+_FORMATS = ("float-quantized", "naive-quantized")  # Integer weights, which the second may have, fail by their type.
 _BlockShape = tuple[int, int]
 
 
@@ -34,8 +35,8 @@ class QuantizationConfig(msgspec.Struct, frozen=True):
         description = f"the model's config.json has quantization_config with quant_method {self.quant_method!r}"
         if self.quant_method not in _METHODS:
             raise UsageError(f"{description}: expected {', '.join(_METHODS)}, or a GGUF file")
-        if self.quant_method == "compressed-tensors" and self.format != "float-quantized":
-            raise UsageError(f"{description} and format {self.format!r}: expected float-quantized")
+        if self.quant_method == "compressed-tensors" and self.format not in _FORMATS:
+            raise UsageError(f"{description} and format {self.format!r}: expected {' or '.join(_FORMATS)}")
         if self.transform_config:
             raise UsageError(f"{description} and a transform_config: not supported")
         if min(self.block_shape or [1]) < 1:

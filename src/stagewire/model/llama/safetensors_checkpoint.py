@@ -1,6 +1,7 @@
 """Reads safetensors files. The safetensors library reads only from a path, so it cannot verify what it returns."""
 
 import math
+import re
 
 import ml_dtypes
 import msgspec
@@ -22,7 +23,11 @@ _FP8_VALUES = {
     type_name: np.arange(256, dtype=np.uint8).view(dtype).astype(np.float32)
     for type_name, dtype in {"F8_E4M3": ml_dtypes.float8_e4m3fn, "F8_E5M2": ml_dtypes.float8_e5m2}.items()
 }
+_UNSCALED_TYPES = FLOAT_TYPES | {"F8_E8M0": np.dtype(ml_dtypes.float8_e8m0fnu)}  # The last one is for scales.
 _SCALE_SUFFIXES = ("_scale_inv", "_scale")  # Both multiply the stored values.
+# The transformers library also ignores a bias that config.json disables, and the buffers that old versions saved.
+# The scales are those with which a GPU rounds activations, keys and values to 8 bits.
+_IGNORED_TENSOR = re.compile(r"_proj\.bias$|\.rotary_emb\.|\.(input|[qkv]|kv)_scale$|[._]activation_scale$")
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 10**8  # The format's own limit.
 
@@ -44,6 +49,9 @@ class SafetensorsCheckpoint(Checkpoint):
         else:
             self.file_names = dict.fromkeys(self._read_header(file_name), file_name)
 
+    def is_ignored(self, name: str) -> bool:
+        return _IGNORED_TENSOR.search(name) is not None
+
     def locate_tensor(self, name: str) -> StoredTensor:
         if (tensor := self._read_header(self.file_names[name]).get(name)) is None:
             raise UsageError(f"{self.file_names[name]} of the model {self.files.name!r} has no tensor {name}")
@@ -55,22 +63,28 @@ class SafetensorsCheckpoint(Checkpoint):
                 f"tensor {name} is {tensor.type_name}: expected {', '.join(FLOAT_TYPES)}, or "
                 f"{' or '.join(_FP8_VALUES)} with a quantization_config"
             )
-        dtype, row_size = FLOAT_TYPES.get(tensor.type_name, np.dtype(np.uint8)), math.prod(tensor.shape[-1:])
-        row_bytes = row_size * dtype.itemsize
-        data = self.open_file(tensor.file_name).read_bytes(
-            tensor.offset + rows.start * row_bytes, len(rows) * row_bytes
-        )
-        values: Array = np.require(data.view(dtype), requirements="A").reshape(len(rows), row_size)
+        values = self._read_stored_rows(tensor, rows)
         if tensor.type_name in FLOAT_TYPES:
             return values
         weights: Array = _FP8_VALUES[tensor.type_name].take(values)
         weights *= self._read_scales(name, tensor.shape, rows)
         return weights.astype(ml_dtypes.bfloat16)  # It has 4 or 5 more bits than the stored values.
 
+    def _read_stored_rows(self, tensor: StoredTensor, rows: range) -> Array:
+        dtype, row_size = _UNSCALED_TYPES.get(tensor.type_name, np.dtype(np.uint8)), math.prod(tensor.shape[-1:])
+        row_bytes = row_size * dtype.itemsize
+        data = self.open_file(tensor.file_name).read_bytes(
+            tensor.offset + rows.start * row_bytes, len(rows) * row_bytes
+        )
+        values: Array = np.require(data.view(dtype), requirements="A").reshape(len(rows), row_size)
+        return values
+
     def _read_scales(self, name: str, shape: tuple[int, ...], rows: range) -> Array:
         """Return the scale of each weight of `rows`. One scale covers a matrix, a row or a block."""
         scale_name = next(filter(self.has_tensor, (name + suffix for suffix in _SCALE_SUFFIXES)), f"{name}_scale")
         tensor, (*stack_shape, row_count, row_size) = self.find_tensor(scale_name), shape
+        if tensor.type_name not in _UNSCALED_TYPES:
+            raise UsageError(f"tensor {scale_name} is {tensor.type_name}: expected {', '.join(_UNSCALED_TYPES)}")
         grid = (*tensor.shape[len(stack_shape) :], 1, 1)[:2]
         block_shape = self._quantization.block_shape if self._quantization else None
         height, width = block_shape or (row_count // max(grid[0], 1) or 1, row_size // max(grid[1], 1) or 1)
@@ -80,7 +94,7 @@ class SafetensorsCheckpoint(Checkpoint):
         matrices, matrix_rows = np.divmod(np.arange(rows.start, rows.stop), row_count)
         indexes = matrices * grid[0] + matrix_rows // height
         flat_tensor = tensor._replace(shape=(math.prod(stack_shape) * grid[0], grid[1]))
-        scales = self.read_rows(scale_name, flat_tensor, range(indexes[0], indexes[-1] + 1)).astype(np.float32)
+        scales = self._read_stored_rows(flat_tensor, range(indexes[0], indexes[-1] + 1)).astype(np.float32)
         return scales.repeat(width, axis=1)[indexes - indexes[0], :row_size]
 
     def _read_header(self, file_name: str) -> dict[str, StoredTensor]:
@@ -110,7 +124,7 @@ def select_weights_file(files: StoredFiles, architecture: Architecture) -> str:
 
 def _locate_entry(name: str, entry: _HeaderEntry, file_name: str, data_offset: int) -> StoredTensor:
     start, stop = entry.data_offsets
-    if entry.dtype in FLOAT_TYPES or entry.dtype in _FP8_VALUES:
+    if entry.dtype in _UNSCALED_TYPES or entry.dtype in _FP8_VALUES:
         item_bytes = FLOAT_TYPES[entry.dtype].itemsize if entry.dtype in FLOAT_TYPES else 1
         if start < 0 or stop - start != math.prod(entry.shape) * item_bytes:
             raise ValueError(f"tensor {name} of shape {entry.shape} has the offsets {entry.data_offsets}")

@@ -1,10 +1,12 @@
 """The model's own tokenizer and chat templates."""
 
+import functools
 import itertools
 import sys
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
+from llguidance import LLTokenizer
 
 from stagewire.model.chat import (
     ChatMessage,
@@ -19,7 +21,8 @@ from stagewire.model.llama.control_tokens import ChatEncoder
 from stagewire.model.llama.files import ModelFiles
 from stagewire.model.llama.grammar import GrammarSource
 from stagewire.model.llama.grammar_process import GrammarCompiler
-from stagewire.model.llama.tokenizer_config import get_special_tokens, read_tokenizer_config
+from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer, get_token_bytes
+from stagewire.model.llama.tokenizer_config import CHAT_BOS_KEY, get_special_tokens, read_tokenizer_config
 from stagewire.model.llama.vocabulary import find_further_end_tokens, load_encoder, read_eos_token_ids
 
 _REPLACEMENT_CHARACTER = "\ufffd"
@@ -83,7 +86,8 @@ class TransformersTokenizer:
             name: ChatFormat(template, encoder, chat_encoder, self._grammar_compiler)
             for name, template in templates.items()
         }
-        self.description = get_special_tokens(read_tokenizer_config(files))
+        self.description = get_special_tokens(config := read_tokenizer_config(files))
+        self._chat_bos_id: int | None = config.get(CHAT_BOS_KEY)
         if "default" in templates:
             self.description["chat_template"] = templates["default"].source
 
@@ -98,6 +102,14 @@ class TransformersTokenizer:
     def decode_ids(self, token_ids: list[int]) -> str:
         return str(self._encoder.decode_batch([token_ids], skip_special_tokens=False)[0])  # It releases the GIL.
 
+    def get_token_bytes(self, token_id: int) -> bytes:
+        """Needs `has_token_bytes`. The first call builds a table of the vocabulary."""
+        return get_token_bytes(self._byte_tokenizer, token_id)
+
+    @functools.cached_property
+    def _byte_tokenizer(self) -> LLTokenizer | None:
+        return create_grammar_tokenizer(self._encoder, self._eos_token_ids)
+
     def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]:
         return self.encode_conversation(Conversation(msgspec.convert(messages, list[ChatMessage]))).token_ids
 
@@ -106,7 +118,10 @@ class TransformersTokenizer:
         chat_format = formats.get("tool_use" if conversation.tools and "tool_use" in formats else "default")
         if chat_format is None:
             raise InputError("messages", "the model has no chat template: use /v1/completions")
-        return self._attach_end_tokens(chat_format.encode_conversation(conversation))
+        prompt = chat_format.encode_conversation(conversation)
+        if self._chat_bos_id is not None and prompt.token_ids[:1] != [self._chat_bos_id]:
+            prompt = msgspec.structs.replace(prompt, token_ids=[self._chat_bos_id, *prompt.token_ids])
+        return self._attach_end_tokens(prompt)
 
     def create_completion(self, token_ids: list[int], schema: ResponseSchema | None) -> Prompt:
         prompt = self._attach_end_tokens(Prompt(token_ids))

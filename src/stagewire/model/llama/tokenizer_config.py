@@ -5,6 +5,8 @@ from typing import Any
 from stagewire.model.chat import JsonObject
 from stagewire.model.llama.files import ModelFiles, read_json_file
 
+# Only the translation of a GGUF file has this key: the id that begins a chat, whatever its template writes.
+CHAT_BOS_KEY = "stagewire.chat_bos_id"
 _STANDARD_NAMES = ("bos_token", "eos_token", "unk_token", "sep_token", "pad_token", "cls_token", "mask_token")
 
 

@@ -43,7 +43,9 @@ class GgufCheckpoint(Checkpoint):
             for name, tensor in header.tensors.items():
                 if not is_supported(tensor.type_name):
                     raise UsageError(f"tensor {name} of {file_name} has the type {tensor.type_name}: not supported")
-                self._tensors |= _translate_tensor(file_name, name, tensor)
+                if self._tensors.keys() & (translated := _translate_tensor(file_name, name, tensor)):
+                    raise UsageError(f"{file_name} has the tensor {name}, and another one for {min(translated)}")
+                self._tensors |= translated
         self.file_names = {name: tensor.file_name for name, tensor in self._tensors.items()}
 
     def open_files(self, file_names: list[str]) -> None:

@@ -1,5 +1,6 @@
 """Translates a GGUF file's metadata into the content of config.json."""
 
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -50,10 +51,10 @@ _FAMILY_KEYS = {
         "expert_group_used_count": "topk_group",
     },
 }
+# `yarn_attn_factor` is refused: converters write two parameters to it, and only one replaces YaRN's amplitude.
 _ROPE_KEYS = {
     "rope.scaling.factor": "factor",
     "rope.scaling.original_context_length": "original_max_position_embeddings",
-    "rope.scaling.yarn_attn_factor": "attention_factor",
     "rope.scaling.yarn_beta_fast": "beta_fast",
     "rope.scaling.yarn_beta_slow": "beta_slow",
     "rope.scaling.yarn_truncate": "truncate",
@@ -76,6 +77,11 @@ def build_config(metadata: Mapping[str, Any], tensors: Mapping[str, GgufTensor])
             raise UsageError(f"the GGUF file has {name}.{key} {values.get(key)!r:.80}: expected a positive integer")
     if "token_embd.weight" not in tensors:
         raise UsageError("the GGUF file has no tensor token_embd.weight")
+    for tensor_name in tensors:
+        if (match := re.match(r"blk\.(\d+)\.", tensor_name)) and int(match[1]) >= values["block_count"]:
+            raise UsageError(
+                f"the GGUF file has the tensor {tensor_name}, but {name}.block_count {values['block_count']}"
+            )
     config: JsonObject = {
         "model_type": "mixtral" if name == "llama" and values.get("expert_count") else _MODEL_TYPES[name],
         "vocab_size": tensors["token_embd.weight"].shape[0],
@@ -85,9 +91,9 @@ def build_config(metadata: Mapping[str, Any], tensors: Mapping[str, GgufTensor])
         "rope_theta": 10000.0,
         "norm_topk_prob": name == "qwen3moe",
         "tie_word_embeddings": "output.weight" not in tensors,
-        "attention_bias": "blk.0.attn_q.bias" in tensors,
-        "mlp_bias": "blk.0.ffn_up.bias" in tensors,
-        "use_qk_norm": "blk.0.attn_q_norm.weight" in tensors,
+        "attention_bias": _has_tensor(tensors, r"attn_\w+\.bias"),
+        "mlp_bias": _has_tensor(tensors, r"ffn_\w+\.bias"),
+        "use_qk_norm": _has_tensor(tensors, r"attn_q_norm\.weight"),
     }
     config |= _translate_values(values, _CONFIG_KEYS | _FAMILY_KEYS.get(name, {}))
     rope = _translate_values(values, _ROPE_KEYS)
@@ -103,6 +109,11 @@ def build_config(metadata: Mapping[str, Any], tensors: Mapping[str, GgufTensor])
     if keys := values.keys() - _IGNORED_KEYS:
         raise UsageError(f"the GGUF file has {name}.{min(keys)} {values[min(keys)]!r:.80}: not supported")
     return config
+
+
+def _has_tensor(tensors: Mapping[str, GgufTensor], pattern: str) -> bool:
+    """Return whether any layer has such a tensor. A bias that other layers lack is zero there."""
+    return any(map(re.compile(rf"blk\.\d+\.{pattern}").fullmatch, tensors))
 
 
 def _translate_values(values: dict[str, Any], config_keys: Mapping[str, str]) -> JsonObject:
