@@ -25,6 +25,7 @@ class ApiError(Exception):
         parameter: str | None = None,
         headers: Mapping[str, str] | None = None,
         extra_fields: Mapping[str, object] | None = None,
+        details: Mapping[str, object] | None = None,
     ) -> None:
         super().__init__(message)
         self.status = status
@@ -33,13 +34,20 @@ class ApiError(Exception):
         self.parameter = parameter
         self.headers = headers or {}
         self.extra_fields = extra_fields or {}  # Of the body, beside `error`.
+        self.details = details  # Inside `error`.
 
     def render_body(self, path: str = "") -> bytes:
         """`path` is that of the route. Anthropic's body also gets `param` and `code`, which its clients ignore."""
         is_message = path.startswith("/v1/messages")
         types, server_type = (_MESSAGE_ERROR_TYPES, "api_error") if is_message else (_ERROR_TYPES, "server_error")
         error_type = types.get(self.status, server_type if self.status >= 500 else "invalid_request_error")
-        error = {"message": self.message, "type": error_type, "param": self.parameter, "code": self.code}
+        error: dict[str, object] = {
+            "message": self.message,
+            "type": error_type,
+            "param": self.parameter,
+            "code": self.code,
+        }
+        error |= {"details": self.details} if self.details else {}
         return msgspec.json.encode({**({"type": "error"} if is_message else {}), "error": error, **self.extra_fields})
 
 
