@@ -126,3 +126,10 @@ async def test_tokenizer_routes_agree_with_the_tokenizer(model):
         assert chat_ids.count(model.eos_id) == 1  # The template's, and not the message's.
         description = await (await api.session.get("/tokenizer_info")).json()
         assert (description["eos_token"], description["chat_template"]) == ("<|im_end|>", tiny_models.PLAIN_TEMPLATE)
+
+
+@pytest.mark.parametrize("prompt", ["🦜", "🦜 there"])
+def test_first_token_with_an_incomplete_character_is_labelled_by_its_bytes(model, prompt):
+    token_ids = model.tokenizer.encode_continuation(prompt)
+    choice = build_result(answer_prompt(model, prompt=token_ids, echo=True, logprobs=0, max_tokens=0))["choices"][0]
+    assert (choice["text"], choice["logprobs"]["tokens"][:2]) == (prompt, ["bytes:\\xf0", "bytes:\\x9f"])

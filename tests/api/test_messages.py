@@ -64,7 +64,7 @@ async def test_key_in_its_own_header(api, path, key, expected_status):
     ("fields", "error", "expected"),
     [
         ({"model": "other"}, None, (404, "not_found_error")),
-        ({"max_tokens": 0}, None, (400, "invalid_request_error")),
+        ({"max_tokens": -1}, None, (400, "invalid_request_error")),
         ({}, OverloadedError("overloaded", "Try later."), (429, "rate_limit_error")),
         ({}, UnavailableError("draining", "Try another."), (503, "overloaded_error")),
         ({}, RuntimeError(), (500, "api_error")),
@@ -152,3 +152,10 @@ async def test_failed_stream_ends_with_an_error_and_no_message_stop(code):
         start, failure = decode_events(await response.read())
     assert (start["type"], failure["type"]) == ("message_start", "error")
     assert (failure["error"]["type"], failure["error"]["code"]) == ("api_error", code)
+
+
+@pytest.mark.parametrize("thread", [{"type": "create"}, {"type": "continue", "previous_message_id": "msg_1"}])
+async def test_thread_gets_the_error_after_which_a_tool_runner_sends_whole_histories(api, thread):
+    response = await api.session.post("/v1/messages", json=BODY | {"thread": thread})
+    details = (await response.json())["error"]["details"]
+    assert (response.status, details) == (400, {"error_code": "thread_unsupported_request"})

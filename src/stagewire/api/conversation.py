@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from stagewire.api.field_types import ReasoningOptions, TextOptions
-from stagewire.api.fields import RequestFields
+from stagewire.api.fields import RequestFields, create_unsupported_error
 from stagewire.api.history import normalize_history
 from stagewire.api.tools import read_tools
 from stagewire.model.chat import ChatMessage, Conversation, ResponseSchema
@@ -32,5 +32,8 @@ def read_conversation(fields: RequestFields, name: str, created_at: float | None
 
 
 def read_response_schema(fields: RequestFields) -> ResponseSchema | None:
-    response_format = fields.read_value("response_format") or fields.read_value("text", TextOptions()).format
-    return response_format.get_schema() if response_format else None
+    formats = fields.read_value("response_format"), fields.read_value("text", TextOptions()).format
+    schemas: list[ResponseSchema] = [schema for item in formats if item and (schema := item.get_schema())]
+    if schemas and schemas[0] != schemas[-1]:
+        raise create_unsupported_error("response_format", "beside another `text.format`")
+    return schemas[0] if schemas else None

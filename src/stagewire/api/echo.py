@@ -13,12 +13,14 @@ from stagewire.api.fields import RequestFields, create_unsupported_error
 from stagewire.api.prompts import UNSUPPORTED_BY_MODEL, read_prompt_text
 from stagewire.model.chat import ChatTokenizer, Prompt, is_chat_tokenizer
 from stagewire.model.interface import BufferingDetokenizer, SamplingParams, Tokenizer
+from stagewire.model.logprobs import label_token
 
 
 class EchoedRequest(NamedTuple):
     prompt_ids: list[int]
     sampling: SamplingParams
     texts: list[str]  # Of the prompt: one for each token if it is scored, and otherwise one.
+    first_label: str = ""  # Of the first token in `logprobs`, unless that is its text.
 
 
 def apply_echo(fields: RequestFields, prompt: Prompt, sampling: SamplingParams, tokenizer: Tokenizer) -> EchoedRequest:
@@ -40,7 +42,19 @@ def apply_echo(fields: RequestFields, prompt: Prompt, sampling: SamplingParams, 
         max_tokens=len(forced_ids) + sampling.max_tokens,
         stop_start_index=len(forced_ids) + sampling.stop_start_index,
     )
-    return EchoedRequest([first_id], sampling, _decode_tokens(tokenizer, prompt.token_ids))
+    return EchoedRequest(
+        [first_id], sampling, _decode_tokens(tokenizer, prompt.token_ids), _label_token(tokenizer, first_id)
+    )
+
+
+def _label_token(tokenizer: ChatTokenizer, token_id: int) -> str:
+    """The text of a token with an incomplete character lacks its bytes."""
+    get_token_bytes = getattr(tokenizer, "get_token_bytes", None)
+    return (
+        label_token(get_token_bytes(token_id))
+        if get_token_bytes and "\ufffd" in tokenizer.decode_ids([token_id])
+        else ""
+    )
 
 
 def _decode_tokens(tokenizer: ChatTokenizer, token_ids: list[int]) -> list[str]:

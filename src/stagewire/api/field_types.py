@@ -1,11 +1,13 @@
 """The objects in a request body. Each accepts its shape in chat completions and its shape in the Responses API."""
 
+import base64
 import re
+from collections.abc import Collection
 from typing import Annotated, Literal
 
-import msgspec
-from msgspec import UNSET, Meta, UnsetType
+from msgspec import UNSET, Meta, UnsetType, field
 
+from stagewire.api.nested_fields import RequestObject, merge_fields
 from stagewire.model.chat import JsonObject, ResponseSchema
 
 OMITTED_MEDIA_TEXT = "[An image or a file is omitted here, because you can read only text.]"
@@ -18,6 +20,7 @@ _HOSTED_TYPE_PATTERN = re.compile(
     r"(web_search|computer)\w{0,32}|file_search|code_interpreter|image_generation|mcp|tool_search|(local_)?shell"
     "|apply_patch|programmatic_tool_calling"
 )
+_TEXT_URL_PATTERN = re.compile(r"data:(?:text/[\w.+-]+|application/json)(?:;charset=(?i:utf-8))?;base64,")
 Verbosity = Literal["low", "medium", "high"]  # A hint that no chat template has.
 _SummaryLevel = Literal["auto", "concise", "detailed"]
 # All but the first describe items that no response has.
@@ -33,8 +36,9 @@ Includable = Literal[
 ]
 
 
-class ContentPart(msgspec.Struct):
-    type: Literal["text", "input_text", "output_text", "reasoning_text", "refusal"]
+class ContentPart(RequestObject):
+    ignored_fields = ("annotations", "citations", "logprobs", "parsed", "phase")
+    type: Literal["text", "input_text", "output_text", "reasoning_text", "summary_text", "refusal"]
     text: str | None = None
     refusal: str | None = None
 
@@ -42,26 +46,44 @@ class ContentPart(msgspec.Struct):
         if getattr(self, name := "refusal" if self.type == "refusal" else "text") is None:
             raise ValueError(f"Object missing required field `{name}`")
 
+    def list_unused_fields(self) -> Collection[str]:
+        return ("text",) if self.type == "refusal" else ("refusal",)
 
-class ResultPart(msgspec.Struct):
+
+class ResultPart(RequestObject):
     """The model has asked for this result, so it is told of an image. A 400 would recur in every later turn."""
 
+    ignored_fields = ContentPart.ignored_fields
     type: Literal["text", "input_text", "output_text", "input_image", "input_file"]
     text: str | None = None
+    filename: str | None = None
+    file_data: str | None = None
 
     def __post_init__(self) -> None:
-        if self.type in ("input_image", "input_file"):
+        if self.type == "input_file" and self.file_data and (match := _TEXT_URL_PATTERN.match(self.file_data)):
+            text = base64.b64decode(self.file_data[match.end() :]).decode("utf-8-sig", errors="replace")
+            self.text = "\n".join(filter(None, (self.filename, text)))
+        elif self.is_omitted:
             self.text = OMITTED_MEDIA_TEXT
         elif self.text is None:
             raise ValueError("Object missing required field `text`")
 
+    @property
+    def is_omitted(self) -> bool:
+        return self.type in ("input_image", "input_file")
 
-class FunctionCall(msgspec.Struct):
+    def list_unused_fields(self) -> Collection[str]:
+        return "filename", "file_data"
+
+
+class FunctionCall(RequestObject):
+    ignored_fields = ("parsed_arguments",)
     name: str
     arguments: str
 
 
-class ToolCallItem(msgspec.Struct):
+class ToolCallItem(RequestObject):
+    ignored_fields = ("call_id", "response_item_id", "extra_content")  # The last one has another server's signature.
     id: CallId
     function: FunctionCall
     type: Literal["function"] | None = None
@@ -78,7 +100,18 @@ _ItemType = Literal[
 ]
 
 
-class InputItem(msgspec.Struct):
+class InputItem(RequestObject):
+    # Clients send back whole output items. These fields describe an item, and are no input to any model.
+    ignored_fields = (
+        "status",
+        "phase",
+        "annotations",
+        "encrypted_content",
+        "parsed",
+        "parsed_arguments",
+        "caller",
+        "async",
+    )
     type: _ItemType | None = None
     id: str | None = None
     role: Literal["system", "developer", "user", "assistant", "tool", "function"] | None = None
@@ -95,6 +128,7 @@ class InputItem(msgspec.Struct):
     output: str | list[ResultPart] | None = None
     namespace: str | None = None
     input: str | None = None  # Of a custom tool's call.
+    summary: list[ContentPart] | None = None  # Of reasoning. It stands in for an absent `content`.
 
     def __post_init__(self) -> None:
         if self.type is None and self.role is None and self.content is UNSET and self.id is not None:
@@ -108,6 +142,9 @@ class InputItem(msgspec.Struct):
             raise ValueError("Object missing required field `content`")
         if has_calls and self.role != "assistant":
             raise ValueError("Only an assistant message can have `tool_calls` or `function_call`")
+
+    def list_unused_fields(self) -> Collection[str]:
+        return _UNUSED_ITEM_FIELDS[(self.role if self.type in (None, "message") else self.type) or ""]
 
 
 IndexedItem = tuple[int, InputItem]  # With the index in the client's list that an error names.
@@ -124,24 +161,39 @@ _REQUIRED_ITEM_FIELDS: dict[str, tuple[str, ...]] = {
     "custom_tool_call": ("call_id", "name", "input"),
     "custom_tool_call_output": ("call_id", "output"),
 }
-# Clients send back whole output items. The added fields describe an item, and are no input to any model.
-ACCEPTED_ITEM_FIELDS = frozenset(
-    [
-        *InputItem.__struct_fields__,
-        *("status", "phase", "annotations", "summary", "encrypted_content", "cache_control"),
-        *("parsed", "parsed_arguments", "caller", "provider_specific_fields"),
-    ]
-)
+# The fields with text for the model: by type, or for a message by role.
+_TEXT_FIELDS: dict[str, tuple[str, ...]] = {
+    **dict.fromkeys(["system", "developer", "user", "tool", "function"], ("content",)),
+    "assistant": ("content", "refusal", "reasoning", "reasoning_content", "tool_calls", "function_call"),
+    "reasoning": ("content", "summary"),
+    "item_reference": (),
+    "function_call": ("arguments",),
+    "custom_tool_call": ("input",),
+    **dict.fromkeys(["function_call_output", "custom_tool_call_output"], ("output",)),
+}
+_UNUSED_ITEM_FIELDS = {kind: set().union(*_TEXT_FIELDS.values()) - {*names} for kind, names in _TEXT_FIELDS.items()}
+_UNUSED_TOOL_FIELDS = {
+    "function": ("format", "tools"),
+    "custom": ("parameters", "tools"),
+    "namespace": ("parameters", "function", "format"),
+}
 
 
-class FunctionDefinition(msgspec.Struct):
+def check_callers(allowed_callers: list[str] | None) -> None:
+    if allowed_callers and "direct" not in allowed_callers:
+        raise ValueError("`allowed_callers` must include 'direct', because this server runs no code")
+
+
+class FunctionDefinition(RequestObject):
+    # Every tool is offered from the start, and is called synchronously and without code that reads its output.
+    ignored_fields = ("defer_loading", "async", "output_schema", "eager_input_streaming")
     name: ToolName | None = None
     description: str | None = None
     parameters: JsonObject | None = None
     strict: bool | None = None
 
 
-class CustomFormat(msgspec.Struct):
+class CustomFormat(RequestObject):
     type: Literal["text", "grammar"]
     syntax: Literal["lark", "regex"] = "lark"
     definition: str | None = None
@@ -153,8 +205,11 @@ class ToolDefinition(FunctionDefinition, kw_only=True):
     format: CustomFormat | None = None  # Of a custom tool.
     tools: "list[ToolDefinition] | None" = None  # Of a namespace.
     namespace: ToolName | None = None  # In `allowed_tools`.
+    allowed_callers: list[_ToolType] | None = None
 
     def __post_init__(self) -> None:
+        merge_fields(self, self.function)
+        check_callers(None if self.is_hosted else self.allowed_callers)
         if self.is_hosted and not _HOSTED_TYPE_PATTERN.fullmatch(self.type):
             raise ValueError(f"Unknown tool type {self.type!r}")
         if self.get_function().name is None and not self.is_hosted:
@@ -166,13 +221,20 @@ class ToolDefinition(FunctionDefinition, kw_only=True):
     def is_hosted(self) -> bool:
         return self.type not in ("function", "custom", "namespace")
 
+    @property
+    def is_omitted(self) -> bool:
+        return self.is_hosted
+
+    def list_unused_fields(self) -> Collection[str]:
+        return _UNUSED_TOOL_FIELDS[self.type]
+
     def get_function(self) -> FunctionDefinition:
         return self.function or self
 
 
-class AllowedTools(msgspec.Struct):
+class AllowedTools(RequestObject):
     mode: Literal["auto", "required"] = "auto"
-    tools: list[ToolDefinition] = []
+    tools: list[ToolDefinition] = field(default_factory=list)
 
 
 class ToolSelection(AllowedTools, kw_only=True):
@@ -182,8 +244,22 @@ class ToolSelection(AllowedTools, kw_only=True):
     function: FunctionDefinition | None = None
     allowed_tools: AllowedTools | None = None
 
+    def __post_init__(self) -> None:
+        if self.function and self.name not in (None, self.function.name):
+            raise ValueError("Object has two values of `name`")
 
-class SchemaDefinition(msgspec.Struct, forbid_unknown_fields=True):
+    @property
+    def is_omitted(self) -> bool:
+        """A hosted tool is refused by its type."""
+        return self.type not in ("function", "custom", "allowed_tools")
+
+    def list_unused_fields(self) -> Collection[str]:
+        if self.type != "allowed_tools":
+            return "mode", "tools", "allowed_tools"
+        return "name", "function", *(("mode", "tools") if self.allowed_tools else ())
+
+
+class SchemaDefinition(RequestObject):
     schema: JsonObject | None = None
     name: str | None = None
     description: str | None = None
@@ -195,6 +271,7 @@ class ResponseFormat(SchemaDefinition, kw_only=True):
     json_schema: SchemaDefinition | None = None
 
     def __post_init__(self) -> None:
+        merge_fields(self, self.json_schema)
         if self.type == "json_schema" and self.get_schema() is None:
             raise ValueError("Object missing required field `schema`")
 
@@ -207,12 +284,12 @@ class ResponseFormat(SchemaDefinition, kw_only=True):
         return ResponseSchema({"type": "object"}) if is_object else None
 
 
-class TextOptions(msgspec.Struct, forbid_unknown_fields=True):
+class TextOptions(RequestObject):
     format: ResponseFormat | None = None
     verbosity: Verbosity | None = None
 
 
-class ReasoningOptions(msgspec.Struct, forbid_unknown_fields=True):
+class ReasoningOptions(RequestObject):
     effort: Annotated[str, Meta(max_length=64)] | None = None
     summary: _SummaryLevel | None = None  # The whole reasoning is returned instead.
     generate_summary: _SummaryLevel | None = None
@@ -220,6 +297,7 @@ class ReasoningOptions(msgspec.Struct, forbid_unknown_fields=True):
     mode: Literal["standard"] | None = None
 
 
-class StreamOptions(msgspec.Struct):
+class StreamOptions(RequestObject):
+    ignored_fields = ("include_obfuscation", "reasoning_summary_delivery")
     include_usage: bool | None = None
     continuous_usage_stats: bool | None = None

@@ -13,6 +13,7 @@ from stagewire.api import field_types
 from stagewire.api.conversation_ids import CONVERSATION_FIELDS, decode_conversation_ids
 from stagewire.api.errors import InvalidRequestError
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
+from stagewire.api.nested_fields import find_dropped_field
 from stagewire.pipeline.priority import PriorityName
 
 Endpoint = Literal["chat", "completions", "responses", "messages"]
@@ -162,15 +163,20 @@ class RequestFields:
         if len(values) > MAX_FIELD_COUNT:
             raise InvalidRequestError(None, f"The body has more than {MAX_FIELD_COUNT} fields.", "invalid_json")
         self._values = {name: value for name, value in values.items() if value != _NULL}
+        self._checked_names: set[str] = set()
 
     def __contains__(self, name: str) -> bool:
         return name in self._values
 
     def read_value(self, name: str, default: object = None) -> Any:
-        """Return the field as its type in `_table`, or `default` if it is absent."""
+        """Return the field as its type in `_table`, or `default` if it is absent. Refuse a member that it drops."""
         if name not in self._values:
             return default
-        return self._decode_value(name, self._table.decoders[name])
+        value = self._decode_value(name, self._table.decoders[name])
+        if name not in self._checked_names and (path := find_dropped_field(value, self._values[name])):
+            raise InvalidRequestError(name, f"`{name}{path}` is not supported.", "unsupported_parameter")
+        self._checked_names.add(name)
+        return value
 
     def read_json(self, name: str) -> object:
         """Return the field as the client sent it, if it is valid."""
@@ -191,16 +197,9 @@ class RequestFields:
         return decode_conversation_ids(self._values)
 
     def read_items(self, name: str) -> list[field_types.InputItem]:
-        """Return `messages` or `input` as a list, and refuse an item with a field that is not supported."""
+        """Return `messages` or `input` as a list."""
         items: str | list[field_types.InputItem] = self.read_value(name)
-        if isinstance(items, str):
-            return [field_types.InputItem(role="user", content=items)]
-        for index, item in enumerate(self._decode_value(name, _ITEMS_DECODER)):
-            for key in sorted(item.keys() - field_types.ACCEPTED_ITEM_FIELDS):
-                if item[key] != _NULL:
-                    message = f"`{name}[{index}].{key[:_MAX_NAME_CHARACTERS]}` is not supported."
-                    raise InvalidRequestError(name, message, "unsupported_parameter")
-        return items
+        return [field_types.InputItem(role="user", content=items)] if isinstance(items, str) else items
 
     def read_history(self, name: str) -> list[field_types.IndexedItem]:
         return list(enumerate(self.read_items(name)))

@@ -83,11 +83,8 @@ def _merge_items(items: list[InputItem]) -> ChatMessage | None:
     if items[0].type == "item_reference":
         raise create_reference_error("An `item_reference` is resolved only in `input` of a cluster's /v1/responses.")
     parts = [item for item in items if item.type in (None, "message")]
-    contents = (_join_parts(item.content) or item.refusal for item in parts)
-    reasonings = (
-        _join_parts(item.content) if item.type == "reasoning" else item.reasoning_content or item.reasoning
-        for item in items
-    )
+    contents = (text for item in parts for text in dict.fromkeys((_join_parts(item.content), item.refusal)))
+    reasonings = (text for item in items for text in _list_reasoning_texts(item))
     role = parts[0].role if parts else "assistant"
     message = ChatMessage(
         "user" if role == "user" else "assistant" if role == "assistant" else "system",
@@ -97,6 +94,13 @@ def _merge_items(items: list[InputItem]) -> ChatMessage | None:
         tuple(call for item in items for call in _list_calls(item)),
     )
     return message if parts or message.reasoning or message.tool_calls else None
+
+
+def _list_reasoning_texts(item: InputItem) -> list[str | None]:
+    """Some clients send one text under both of its names."""
+    if item.type == "reasoning":
+        return [_join_parts(item.content) or _join_parts(item.summary)]
+    return list(dict.fromkeys((item.reasoning_content, item.reasoning)))
 
 
 def _list_calls(item: InputItem) -> list[ToolCall]:

@@ -2,11 +2,12 @@
 
 import functools
 import json
-from collections.abc import Iterable, Iterator
+import re
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, ClassVar
 
 from stagewire.api import message_types as types
-from stagewire.api.errors import InvalidRequestError
+from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.field_types import (
     OMITTED_MEDIA_TEXT,
     IndexedItem,
@@ -15,7 +16,14 @@ from stagewire.api.field_types import (
     ToolDefinition,
     ToolSelection,
 )
-from stagewire.api.fields import FIELD_TYPES, Endpoint, FieldTable, RequestFields, create_list_type
+from stagewire.api.fields import (
+    FIELD_TYPES,
+    Endpoint,
+    FieldTable,
+    RequestFields,
+    create_list_type,
+    create_unsupported_error,
+)
 
 _SHARED_FIELDS = (
     *("model", "max_tokens", "stream", "temperature", "top_p", "top_k", "service_tier"),
@@ -27,7 +35,7 @@ _BLOCK_TYPES: dict[str, tuple[type, ...]] = {
     "assistant": (types.TextBlock, types.ThinkingBlock, types.RedactedThinkingBlock, types.ToolUseBlock),
 }
 # Claude Code sends this header as a block of `system`. Its value can change with each turn, and so would the prefix.
-_BILLING_HEADER = "x-anthropic-billing-header:"
+_BILLING_HEADER = re.compile(r"\Ax-anthropic-billing-header:.*\s*")
 
 
 class MessageFields(RequestFields):
@@ -91,6 +99,14 @@ class MessageFields(RequestFields):
             return set()
         return {name for name, tool in self._tools.items() if tool.defer_loading} - {self._get_tool_choice().name}
 
+    def check_supported(self) -> None:
+        """After this `error_code`, the tool runner of Anthropic's SDKs sends whole histories without `thread`."""
+        if "thread" in self:
+            message = "`thread` is not supported. Omit it, and send the whole history."
+            details = {"error_code": "thread_unsupported_request"}
+            raise ApiError(400, "unsupported_parameter", message, parameter="thread", details=details)
+        super().check_supported()
+
     def check_generation(self) -> None:
         if self._messages and self._messages[-1].role == "assistant":
             message = "`messages` must not end with an assistant message: the model cannot continue one."
@@ -101,13 +117,19 @@ class MessageFields(RequestFields):
 
     @functools.cached_property
     def _messages(self) -> list[types.Message]:
-        return list(self._read_sent_value("messages"))
+        messages: list[types.Message] = self._read_sent_value("messages")
+        last_user_index = max((index for index, message in enumerate(messages) if message.role == "user"), default=0)
+        for message in messages[:last_user_index]:
+            if message.clear_at == "next_user_message":
+                message.content = [item for item in message.list_blocks() if not isinstance(item, types.TextBlock)]
+        return messages
 
     def _convert_system(self) -> str:
         system: str | list[types.TextBlock] = self._read_sent_value("system", "")
         if isinstance(system, str):
             return system
-        return "\n".join(block.text for block in system if not block.text.startswith(_BILLING_HEADER))
+        texts = (_BILLING_HEADER.sub("", block.text) for block in system if not _BILLING_HEADER.fullmatch(block.text))
+        return "\n".join(texts)
 
     @functools.cached_property
     def _tools(self) -> dict[str, types.Tool]:
@@ -115,7 +137,7 @@ class MessageFields(RequestFields):
 
     def _convert_tools(self) -> list[ToolDefinition]:
         return [
-            ToolDefinition(tool.name, tool.description, tool.input_schema, tool.strict, type="function")
+            ToolDefinition(tool.name, tool.format_description(), tool.input_schema, tool.strict, type="function")
             for tool in self._read_sent_value("tools", [])
             if not tool.is_hosted
         ]
@@ -126,18 +148,26 @@ class MessageFields(RequestFields):
         if name in self._described_names:  # A body could otherwise expand to gigabytes.
             return f"The tool {name} is available."
         self._described_names.add(name)
-        definition = {"name": name, "description": tool.description or "", "parameters": tool.input_schema}
+        definition = {"name": name, "description": tool.format_description(), "parameters": tool.input_schema}
         return f"This tool is now available: {json.dumps(definition, ensure_ascii=False)}"
 
     def _describe_part(self, part: types.ResultBlock) -> str:
         if isinstance(part, types.ToolReferenceBlock):
             return self._describe_change(part.tool_name, True)
+        if isinstance(part, types.DocumentBlock):
+            source = part.source
+            text = OMITTED_MEDIA_TEXT if source.is_omitted else self._describe_content(source.data or source.content)
+            return "\n".join(filter(None, (part.title, part.context, text)))
+        if isinstance(part, types.SearchResultBlock):
+            return "\n".join(filter(None, (part.title, part.source, self._describe_content(part.content))))
         return part.text if isinstance(part, types.TextBlock) else OMITTED_MEDIA_TEXT
 
+    def _describe_content(self, content: str | Sequence[types.ResultBlock] | None) -> str:
+        return content if isinstance(content, str) else "\n".join(map(self._describe_part, content or ()))
+
     def _convert_result(self, block: types.ToolResultBlock) -> InputItem:
-        content = block.content or ""
-        text = content if isinstance(content, str) else "\n".join(map(self._describe_part, content))
-        prefix = "Error: " if block.is_error else ""  # No chat template has a flag for a failed call.
+        text = self._describe_content(block.content)
+        prefix = "Error: " if block.is_error or block.status == "failed" else ""  # No chat template has such a flag.
         return InputItem("function_call_output", call_id=block.tool_use_id, output=prefix + text)
 
     def _get_tool_choice(self) -> types.ToolChoice:
@@ -157,12 +187,15 @@ class MessageFields(RequestFields):
         """Without `thinking`, programs expect the answer in the first block."""
         if self._read_sent_value("thinking", types.Thinking("disabled")).type == "disabled":
             return "none"
-        return self._read_sent_value("output_config", types.OutputConfig()).effort or "medium"
+        configs = [self._read_sent_value("output_config"), *(message.output_config for message in self._messages)]
+        return next((config.effort for config in reversed(configs) if config and config.effort), "medium")
 
     def _convert_format(self) -> ResponseFormat | None:
         config = self._read_sent_value("output_config", types.OutputConfig())
-        if (output_format := config.format or self._read_sent_value("output_format")) is None:
+        if (output_format := self._read_sent_value("output_format", config.format)) is None:
             return None
+        if config.format not in (None, output_format):
+            raise create_unsupported_error("output_format", "beside another `output_config.format`")
         return ResponseFormat(output_format.schema, type="json_schema")
 
 

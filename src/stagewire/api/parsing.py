@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from stagewire.api.echo import apply_echo
+from stagewire.api.echo import EchoedRequest, apply_echo
 from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.field_types import StreamOptions
 from stagewire.api.fields import MAX_STRUCTURED_FIELD_BYTES, Endpoint, RequestFields, create_unsupported_error
@@ -63,6 +63,8 @@ class Presentation(msgspec.Struct, frozen=True, omit_defaults=True):
     echoed_fields: dict[str, object] = {}  # Of the request, for the Responses API's response object.
     tool_origins: dict[str, ToolOrigin] = {}  # As `OfferedTools.origins`.
     echoed_texts: list[str] = []  # As `EchoedRequest.texts`.
+    first_echoed_label: str = ""
+    is_output_hidden: bool = False  # A message with `max_tokens: 0` only fills the cache, but a pipeline samples once.
 
     def describe_tier(self, priority: Priority) -> dict[str, str]:
         return {"service_tier": TIER_NAMES[priority]} if self.reports_tier else {}
@@ -118,14 +120,17 @@ def parse_generation_request(
     sampling = _read_sampling(fields, prompt, max_tokens, tokenizer, request_id)
     _check_sampling(fields, sampling, tokenizer)
     syntax = prompt.syntax or (None if sampling.top_logprobs is None else OutputSyntax())
-    prompt_ids, sampling, echoed_texts = apply_echo(fields, prompt, sampling, tokenizer)
-    if not sampling.max_tokens:
+    echoed = apply_echo(fields, prompt, sampling, tokenizer)
+    presentation, sampling = _read_presentation(fields, endpoint, backend.model_id, syntax, echoed), echoed.sampling
+    if presentation.is_output_hidden:
+        sampling = msgspec.structs.replace(sampling, max_tokens=1)
+    elif not sampling.max_tokens:
         message = "`max_tokens` must be at least 1, unless `echo` and `logprobs` score a prompt of several tokens."
         raise InvalidRequestError("max_tokens", message)
     return ParsedRequest(
-        prompt_ids=prompt_ids,
+        prompt_ids=echoed.prompt_ids,
         sampling=sampling,
-        presentation=_read_presentation(fields, endpoint, backend.model_id, syntax, echoed_texts),
+        presentation=presentation,
         is_streaming=fields.read_value("stream", False),
         **msgspec.structs.asdict(read_cache_fields(fields)),
         is_stored=fields.read_value("store", True),
@@ -181,7 +186,7 @@ def _select_endpoint(fields: RequestFields, endpoint: Endpoint | None) -> Endpoi
 
 
 def _read_presentation(
-    fields: RequestFields, endpoint: Endpoint, model_id: str, syntax: OutputSyntax | None, echoed_texts: list[str]
+    fields: RequestFields, endpoint: Endpoint, model_id: str, syntax: OutputSyntax | None, echoed: EchoedRequest
 ) -> Presentation:
     options = fields.read_value("stream_options", StreamOptions())
     is_response = endpoint == "responses"
@@ -200,7 +205,9 @@ def _read_presentation(
         syntax=syntax,
         echoed_fields=_read_echoed_fields(fields) if is_response else {},
         tool_origins=read_tools(fields).origins if is_response else {},
-        echoed_texts=echoed_texts,
+        echoed_texts=echoed.texts,
+        first_echoed_label=echoed.first_label,
+        is_output_hidden=endpoint == "messages" and not echoed.sampling.max_tokens,
     )
 
 

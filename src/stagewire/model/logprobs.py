@@ -48,6 +48,10 @@ def label_logprobs(data: bytes) -> tuple[str, float, dict[str, float]]:
     return labels[sampled], sampled.logprob, logprobs
 
 
+def label_token(token_bytes: bytes) -> str:
+    return next(_generate_labels(token_bytes))
+
+
 def _generate_labels(token_bytes: bytes) -> Iterator[str]:
     """Yield the text if it is valid UTF-8, then OpenAI's escaped form, then that form with a number."""
     with contextlib.suppress(UnicodeDecodeError):

@@ -39,5 +39,6 @@ class EchoCompletionFormat(StructuredCompletionFormat):
         logprobs["text_offset"] = [offset + offsets[min(index, len(offsets) - 1)] for index, offset in pairs]
         if indexes and indexes[0]:
             return logprobs
-        first_values = {"tokens": self._first_text, "token_logprobs": None, "top_logprobs": None, "text_offset": 0}
+        first_label = self._presentation.first_echoed_label or self._first_text
+        first_values = {"tokens": first_label, "token_logprobs": None, "top_logprobs": None, "text_offset": 0}
         return {name: [first_values[name], *values] for name, values in logprobs.items()}

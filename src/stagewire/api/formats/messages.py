@@ -34,7 +34,7 @@ class MessageFormat:
         self._block_count = 0  # That have been opened.
 
     def prepare_tokens(self, token_count: int) -> None:
-        for _ in self._answer.parse_tokens(token_count):
+        for _ in self._answer.parse_tokens(0 if self._presentation.is_output_hidden else token_count):
             self._block_count = len(self._answer.items)
 
     def render_opening(self) -> bytes:
@@ -46,6 +46,8 @@ class MessageFormat:
         return _render_event("message_start", message=self._build_message([], ending, usage))
 
     def render_token(self, index: int, text: str) -> bytes:
+        if self._presentation.is_output_hidden:
+            return b"id: %d\n%b" % (index, _PING_FRAME)
         self.prepare_tokens(index)
         [(_, deltas)] = self._answer.parse_tokens(index + 1)
         if not deltas and self._block_count:
@@ -57,17 +59,19 @@ class MessageFormat:
         provisional_fields = get_provisional_fields(self._state)
         if outcome.status != "completed":
             return render_message_error_frames(*get_error(outcome), provisional_fields)
-        self.prepare_tokens(len(self._state.texts))
-        frames = self._list_frames(self._answer.parse_ending()) + self._list_closing_frames()
+        frames = self._list_frames(self._parse_ending()) + self._list_closing_frames()
         fields = {"delta": self._describe_ending(), "usage": self._build_final_usage(), **provisional_fields}
         return b"".join([*frames, _render_event("message_delta", **fields), _render_event("message_stop")])
 
     def build_result(self) -> dict[str, object]:
-        self.prepare_tokens(len(self._state.texts))
-        self._answer.parse_ending()
+        self._parse_ending()
         blocks = [self._build_block(index, is_complete=True) for index in range(len(self._answer.items))]
         message = self._build_message(blocks, self._describe_ending(), self._build_final_usage())
         return message | get_provisional_fields(self._state)
+
+    def _parse_ending(self) -> list[Delta]:
+        self.prepare_tokens(len(self._state.texts))
+        return [] if self._presentation.is_output_hidden else self._answer.parse_ending()
 
     def _list_frames(self, deltas: list[Delta]) -> list[bytes]:
         frames = []
@@ -104,6 +108,8 @@ class MessageFormat:
         return self._answer.derive_call_id(index, "")
 
     def _describe_ending(self) -> dict[str, object]:
+        if self._presentation.is_output_hidden:
+            return {"stop_reason": "max_tokens", "stop_sequence": None}
         outcome, stop_string = self._state.outcome, self._state.output_text.stop_string
         reason = self._answer.parser.convert_finish_reason(outcome.finish_reason if outcome else None)
         if reason == "stop" and stop_string is not None:
@@ -112,7 +118,8 @@ class MessageFormat:
 
     def _build_final_usage(self) -> dict[str, object]:
         state = self._state
-        usage = _build_usage(state.record.count_prompt_tokens(), state.cached_token_count, len(state.texts))
+        output_count = 0 if self._presentation.is_output_hidden else len(state.texts)
+        usage = _build_usage(state.record.count_prompt_tokens(), state.cached_token_count, output_count)
         return usage | {"output_tokens_details": {"thinking_tokens": self._answer.parser.reasoning_token_count}}
 
     def _build_message(
