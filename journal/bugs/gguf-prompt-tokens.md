@@ -20,7 +20,7 @@ shares the code.
 Twins: the default ids of SentencePiece's BOS, EOS and unknown token were missing, `normalizer.nfc` was ignored, and so
 was any unknown `tokenizer.ggml.*` key, which is now refused.
 
-**Comparison.** 1,000 generated texts with indentation and eight scripts, 500 more with control tokens, and 40 Python
+**Comparison.** 1,000 generated texts with indentation and several scripts, 500 more with control tokens, and 40 Python
 files. The cells count the texts that differ.
 
 | Vocabulary | sentencepiece or `tokenizer.json` | llama.cpp b9222 |
