@@ -55,7 +55,8 @@ class RequestRecord(msgspec.Struct, frozen=True):
 
     def drop_prompt(self, digest: str) -> "RequestRecord":
         """Return the record to store with the outcome. `digest` is the result of `compute_digest`."""
-        return replace(self, prompt_ids=[], dropped_prompt_count=self.count_prompt_tokens(), digest=digest)
+        sampling, token_count = replace(self.sampling, grammar=""), self.count_prompt_tokens()  # It has the schemas.
+        return replace(self, prompt_ids=[], sampling=sampling, dropped_prompt_count=token_count, digest=digest)
 
     def belongs_to(self, owner: str) -> bool:
         """`owner` is a principal, or a result of `format_owner`."""
