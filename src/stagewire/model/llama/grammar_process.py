@@ -1,9 +1,8 @@
 """Compiles grammars in child processes, because llguidance's fuel bounds neither all of its work nor its stack."""
 
 import functools
+import hashlib
 import sys
-import threading
-from collections import OrderedDict
 from collections.abc import Callable
 
 import msgspec
@@ -14,14 +13,13 @@ from stagewire.model.fork_server import MAX_CPU_TIME_S, MAX_MEMORY_MIB, ForkServ
 from stagewire.model.llama.grammar import GrammarBuilder, GrammarSource, check_schema_sizes
 from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
 
-_CACHED_GRAMMAR_COUNT = 32  # An agent sends the same tools with each request.
 _RECURSION_LIMIT = 5_000  # `SchemaCompiler` uses up to 8 frames for each level of a schema.
 _SETUP_DECODER = msgspec.msgpack.Decoder(tuple[str, list[int]])
 _RESULT_DECODER = msgspec.json.Decoder(str | tuple[InputName, str])  # A grammar, or the arguments of an `InputError`.
 
 
 class GrammarCompiler:
-    """Thread-safe."""
+    """Thread-safe. It serves every API key, so it retains no schema and no grammar."""
 
     def __init__(self, encoder: Tokenizer, eos_token_ids: list[int]) -> None:
         tokenizer = create_grammar_tokenizer(encoder, eos_token_ids)
@@ -29,26 +27,19 @@ class GrammarCompiler:
         # The sampler returns no end of sequence as a token under a grammar, so that id is free to signal an error.
         self._scaling_token_id = None if tokenizer is None else tokenizer.eos_token
         self._server = ForkServer(__name__, lambda: msgspec.msgpack.encode((encoder.to_str(), eos_token_ids)))
-        self._grammars: OrderedDict[bytes, str] = OrderedDict()
-        self._lock = threading.Lock()
 
     def constrain_prompt(self, prompt: Prompt, source: GrammarSource) -> Prompt:
-        """Return `prompt` with the grammar if it is cached, or else with its compilation. Raises `InputError`."""
+        """Return `prompt` with its compilation, and with the digest of `source` as `grammar`. Raises `InputError`."""
         if not self.has_token_bytes:
             raise InputError(source.input_name, "the model's tokenizer is neither byte-level nor has a byte fallback")
         check_schema_sizes(source)
         job = msgspec.json.encode(source)
         if b'"multipleOf":' in job:
             prompt = msgspec.structs.replace(prompt, scaling_token_id=self._scaling_token_id)
-        with self._lock:
-            if job not in self._grammars:
-                return prompt.attach_grammar(functools.partial(self._compile_grammar, job, source.input_name))
-            self._grammars.move_to_end(job)
-            return prompt.attach_grammar(self._grammars[job])
+        prompt = msgspec.structs.replace(prompt, grammar=hashlib.sha256(job).hexdigest())
+        return prompt.attach_grammar(functools.partial(self._compile_grammar, job, source.input_name))
 
     def _compile_grammar(self, job: bytes, input_name: InputName, trial_cpu_time_s: float | None = None) -> str:
-        if grammar := self._grammars.get(job):
-            return grammar
         try:
             result: str | tuple[InputName, str] = _RESULT_DECODER.decode(self._server.run_job(job, trial_cpu_time_s))
         except (JobAbortedError, msgspec.DecodeError):
@@ -58,10 +49,6 @@ class GrammarCompiler:
             raise InputError(input_name, f"the schemas are too complex: their compilation exceeds {limits}") from None
         if not isinstance(result, str):
             raise InputError(*result)
-        with self._lock:
-            self._grammars[job] = result
-            if len(self._grammars) > _CACHED_GRAMMAR_COUNT:
-                self._grammars.popitem(last=False)
         return result
 
 

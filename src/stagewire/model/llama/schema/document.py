@@ -1,7 +1,7 @@
 """Reads one JSON schema into typed nodes, and resolves its references."""
 
 from typing import Annotated, Any, Literal
-from urllib.parse import unquote, urljoin
+from urllib.parse import unquote, urljoin, urlsplit
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
@@ -146,3 +146,5 @@ def _join_uris(base_uri: str, reference: str) -> str:
         return base_uri + reference if reference.startswith("#") else urljoin(base_uri, reference)
     except ValueError:
         return reference
+    finally:
+        urlsplit.cache_clear()  # type: ignore[attr-defined]  # It would retain the URIs of an erased request.
