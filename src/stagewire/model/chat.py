@@ -110,9 +110,16 @@ class ArgumentTypes(msgspec.Struct, frozen=True, array_like=True):
 
     declared: dict[str, tuple[str, ...]] = {}  # By key.
     undeclared: tuple[str, ...] = ()
+    # The `ValueConstraints` of the arguments that may be a string or another type, if the parser can check them.
+    declared_constraints: dict[str, JsonObject] = {}
+    undeclared_constraints: JsonObject | None = None
 
     def get_types(self, key: str | None) -> tuple[str, ...]:
         return self.undeclared if key is None else self.declared.get(key, self.undeclared)
+
+    def get_constraints(self, key: str | None) -> JsonObject | None:
+        is_declared = key is not None and key in self.declared
+        return self.declared_constraints.get(key or "") if is_declared else self.undeclared_constraints
 
 
 class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -153,7 +160,7 @@ class Prompt(msgspec.Struct, frozen=True):
     grammar: str = ""
     syntax: OutputSyntax | None = None  # None means that all of the output is content.
     has_date: bool = False  # The chat template reads `Conversation.created_at`.
-    compile_grammar: GrammarCompilation | None = None  # If set, its result replaces `grammar`.
+    compile_grammar: GrammarCompilation | None = None  # If set, `grammar` is a digest, which its result replaces.
     end_token_ids: tuple[int, ...] = ()  # This field and the next are for `SamplingParams`.
     scaling_token_id: int | None = None
 
