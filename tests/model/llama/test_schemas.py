@@ -266,17 +266,18 @@ def test_integer_that_the_model_would_write_with_a_point_keeps_its_digits(model,
     assert matcher.is_accepting()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a mantissa has three digits under multipleOf, so 1.234e5 becomes 1.23"
-)
-def test_long_mantissa_of_a_multiple_is_kept(model):
-    matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, {"multipleOf": 0.01}).sampling.grammar)
-    token_ids = model.encoder.encode("1.234e5", add_special_tokens=False).ids
-    with expect_symptom():
-        assert matcher.try_consume_tokens(token_ids) == len(token_ids)
+@pytest.mark.parametrize("factor", ["0.01", "1000", "0.25", "3", "1.5"])
+def test_long_mantissa_of_a_multiple_is_kept(model, factor):
+    matcher = create_matcher(
+        model.sampler._tokenizer, parse_schema(model, {"multipleOf": float(factor)}).sampling.grammar
+    )
+    mantissas = ["1.234", "-1.2345", "6.022140", "9.8750", "3.1415926"]
+    for text in (f"{mantissa}e{exponent}" for mantissa in mantissas for exponent in range(-1, 12)):
+        token_ids = [*model.encoder.encode(text, add_special_tokens=False).ids, model.eos_id]
+        assert (matcher.validate_tokens(token_ids) == len(token_ids)) == (Fraction(text) % Fraction(factor) == 0), text
 
 
-@pytest.mark.parametrize(("factor", "text", "expected"), [(0.01, "3.14159", "3.14"), (0.0001, "-2.49999", "-2.4999")])
+@pytest.mark.parametrize(("factor", "text", "expected"), [(0.01, "13.14159", "13.14"), (0.0001, "-0.49999", "-0.4999")])
 def test_decimal_beyond_those_of_the_factor_is_masked(model, factor, text, expected):
     matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, {"multipleOf": factor}).sampling.grammar)
     assert matcher.try_consume_tokens(model.encoder.encode(text, add_special_tokens=False).ids) == len(expected)
@@ -287,6 +288,8 @@ def test_decimal_beyond_those_of_the_factor_is_masked(model, factor, text, expec
     ("keywords", "number"),
     [
         *(({"multipleOf": 0.1}, number) for number in ("4.25", "-4.25", "3.14159", "4.25e0", "4.25e-1")),
+        ({"multipleOf": 0.01}, "3.14159"),
+        ({"multipleOf": 0.0001}, "-2.49999"),
         ({"multipleOf": 0.5}, "4.3"),
         ({"multipleOf": 1}, "9.5"),
         ({"multipleOf": 5, "type": "integer"}, "7"),

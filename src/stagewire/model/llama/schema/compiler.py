@@ -13,7 +13,12 @@ from msgspec import UNSET
 from stagewire.model.chat import JsonObject
 from stagewire.model.llama.schema.containers import MAX_TRACKED_KEYS, ContainerRules, Member, ObjectMembers
 from stagewire.model.llama.schema.document import MAX_REPETITIONS, Node, Schema, SchemaDocument
-from stagewire.model.llama.schema.formats import FORMAT_PATTERNS, MAX_HOSTNAME_LENGTH
+from stagewire.model.llama.schema.formats import (
+    FORMAT_PATTERNS,
+    LOCAL_FORMAT_PATTERNS,
+    MAX_HOSTNAME_LENGTH,
+    TIME_CHARACTERS_PATTERN,
+)
 from stagewire.model.llama.schema.numbers import NumberTerminals, is_long_integer
 from stagewire.model.llama.schema.rules import RuleSet, SchemaError, UnsupportedKeywordError
 from stagewire.model.llama.schema.strings import CHUNK_LENGTH, StringTerminals
@@ -42,6 +47,7 @@ class SchemaCompiler:
         self._unchecked_choices: list[list[list[Branch]]] = []
         self._long_strings: dict[tuple[int, int | None], str] = {}  # The undefined rule for each pair of lengths.
         self._competing_symbols: list[str] = []  # Alternatives that the lexer may follow at the same time as another.
+        self._impossible_key: str | None = None  # The latest required one that allows no value.
         self._depth = 0
 
     def compile_schema(
@@ -57,17 +63,16 @@ class SchemaCompiler:
 
         `competing_texts` are the strings that the rest of the grammar may allow where the schema allows one.
         """
-        self._document, self._branches = SchemaDocument(schema, is_strict), {}
+        self._document, self._branches, self._impossible_key = SchemaDocument(schema, is_strict), {}, None
         compile_root = compile_root or self._compile_value
         symbol = compile_root([schema, _OBJECT] if is_object else [schema])
-        if symbol is None and not is_strict:
-            symbol = compile_root([_OBJECT] if is_object else [])
         while self._unchecked_choices:
             for first, second in itertools.combinations(self._unchecked_choices.pop(), 2):
                 if any(map(self._compile_branch, self._combine_branches([first, second]))):
                     raise SchemaError("the alternatives of a `oneOf` overlap: use `anyOf`")
         if symbol is None:
-            raise SchemaError("no output satisfies it")
+            cause = "" if self._impossible_key is None else f": the required {self._impossible_key!r} allows no value"
+            raise SchemaError(f"no output satisfies it{cause}")
         if any(len(text) >= CHUNK_LENGTH for text in competing_texts):
             self._competing_symbols.append(symbol)
         self._define_long_strings()
@@ -205,7 +210,7 @@ class SchemaCompiler:
         multiples = {
             factor: terminal
             for factor in (_convert_number(node.multiple_of) for node in branch if node.multiple_of is not None)
-            for terminal in self._try_keyword(numbers.define_multiple, factor)
+            for terminal in self._try_keyword(functools.partial(numbers.define_multiple, bounds), factor)
         }
         parts += multiples.values()
         if not is_integer and (terminal := numbers.define_nearest_exponent(bounds, list(multiples))):
@@ -223,11 +228,11 @@ class SchemaCompiler:
             parts.append(strings.define_length(min_length, max_length))
         plain_count = len(parts)
         for node in branch:
+            define_pattern = functools.partial(self._define_pattern, strings, max_length=max_length)
+            patterns = [] if node.pattern is None else self._try_keyword(define_pattern, node.pattern)
             if node.format is not None:
-                parts += self._try_keyword(functools.partial(_define_format, strings), node.format)
-            if node.pattern is not None:
-                define_pattern = functools.partial(self._define_pattern, strings, max_length=max_length)
-                parts += self._try_keyword(define_pattern, node.pattern)
+                parts += self._try_keyword(functools.partial(self._define_format, strings, patterns), node.format)
+            parts += patterns
         plain_parts = parts[:plain_count] or [strings.define_length()]
         if len(parts) > plain_count or plain_count > 1:
             samples = [text for part in parts for text in strings.list_samples(part)]
@@ -235,6 +240,20 @@ class SchemaCompiler:
         if texts or strings.is_raw or (max_length or min_length) <= _MAX_UNCHUNKED_LENGTH:
             return plain_parts[0]
         return self._long_strings.setdefault((min_length, max_length), self._rules.create_rule_name())
+
+    def _define_format(self, strings: StringTerminals, patterns: list[str], name: str) -> str:
+        """`patterns` has the terminal of the `pattern` beside the format, if there is one."""
+        if name not in FORMAT_PATTERNS:
+            raise UnsupportedKeywordError(f"the `format` {name!r} is not supported")
+        expression = FORMAT_PATTERNS[name]
+        if patterns and name in LOCAL_FORMAT_PATTERNS:
+            other_texts = f"~{strings.define_pattern(TIME_CHARACTERS_PATTERN)}"
+            if self._rules.intersect_terminals([*patterns, other_texts]) is None:
+                expression = LOCAL_FORMAT_PATTERNS[name]
+        terminal = strings.define_pattern(expression)
+        if patterns and self._rules.intersect_terminals([*patterns, terminal]) is None:
+            raise UnsupportedKeywordError(f"the `format` {name!r} contradicts the `pattern` beside it")
+        return f"{terminal} & {strings.define_length(0, MAX_HOSTNAME_LENGTH)}" if name == "hostname" else terminal
 
     def _define_pattern(self, strings: StringTerminals, pattern: str, max_length: int | None = None) -> str:
         """The check of a whole pattern follows one short text, which may not reach its expensive groups."""
@@ -247,10 +266,16 @@ class SchemaCompiler:
     def _intersect_parts(
         self, parts: list[str], plain_parts: list[str], has_pattern: bool, samples: Sequence[str] = ()
     ) -> str | None:
-        """If the intersection is too expensive and the schema is not strict, only `plain_parts` apply."""
+        """If the intersection is too expensive and the schema is not strict, only the expensive parts are ignored."""
         intersect = functools.partial(self._rules.intersect_terminals, has_pattern=has_pattern, samples=samples)
-        result = self._try_keyword(intersect, parts)
-        return result[0] if result else self._rules.intersect_terminals(plain_parts)
+        if result := self._try_keyword(intersect, parts):
+            return result[0]
+        kept_parts, terminal = plain_parts, self._rules.intersect_terminals(plain_parts)
+        for part in parts:
+            candidates = [*kept_parts, part]
+            if part not in kept_parts and candidates != parts and (result := self._try_keyword(intersect, candidates)):
+                kept_parts, terminal = candidates, result[0]
+        return terminal
 
     def _define_key_pattern(self, strings: StringTerminals, pattern: str) -> str:
         terminal = self._define_pattern(strings, pattern)
@@ -294,6 +319,7 @@ class SchemaCompiler:
             if member := compile_member(key, name, _list_member_schemas(branch, name, matches)):
                 (members.required if name in required else members.optional).append(member)
             elif name in required:
+                self._impossible_key = name
                 return None
         other_key = [strings.define_length()]
         if names:
@@ -344,13 +370,6 @@ def allows_type(branch: Branch, *type_names: str) -> bool:
     """Return whether each node allows one of `type_names`."""
     type_lists = ([node.type] if isinstance(node.type, str) else node.type for node in branch if node.type)
     return all(any(name in names for name in type_names) for names in type_lists)
-
-
-def _define_format(strings: StringTerminals, name: str) -> str:
-    if name not in FORMAT_PATTERNS:
-        raise UnsupportedKeywordError(f"the `format` {name!r} is not supported")
-    terminal = strings.define_pattern(FORMAT_PATTERNS[name])
-    return f"{terminal} & {strings.define_length(0, MAX_HOSTNAME_LENGTH)}" if name == "hostname" else terminal
 
 
 def _allows_integer(node: Node, number: int) -> bool:

@@ -8,7 +8,9 @@ _LEAP_YEAR = rf"(\d\d{_MULTIPLE_OF_4}|{_MULTIPLE_OF_4}00)"
 _DAY = r"(0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31"
 _DATE = rf"({_YEAR}-({_DAY})|{_LEAP_YEAR}-02-29)"
 _HOUR_AND_MINUTE = r"([01]\d|2[0-3]):[0-5]\d"
-_TIME = rf"{_HOUR_AND_MINUTE}:[0-5]\d(\.\d{{1,40}})?([Zz]|[+-]{_HOUR_AND_MINUTE})"
+_SECONDS, _OFFSET = r":[0-5]\d(\.\d{1,40})?", f"([Zz]|[+-]{_HOUR_AND_MINUTE})"
+_TIME = f"{_HOUR_AND_MINUTE}{_SECONDS}{_OFFSET}"
+_LOCAL_TIME = f"{_HOUR_AND_MINUTE}({_SECONDS})?{_OFFSET}?"
 _DURATION_TIME = r"T(\d+H(\d+M)?(\d+S)?|\d+M(\d+S)?|\d+S)"
 _LABEL = r"[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
 _HOSTNAME = rf"{_LABEL}(\.{_LABEL})*"
@@ -52,3 +54,6 @@ FORMAT_PATTERNS = {
         "uri": rf"[A-Za-z][A-Za-z0-9+.-]*:{_HIERARCHY}(\?{_QUERY})?(#{_QUERY})?",
     }.items()
 }
+# A `pattern` that allows only these characters spells out a time, and decides whether it has seconds and an offset.
+TIME_CHARACTERS_PATTERN = r"^[\dTtZz:.+-]*$"
+LOCAL_FORMAT_PATTERNS = {"time": f"^({_LOCAL_TIME})$", "date-time": f"^({_DATE}[Tt]{_LOCAL_TIME})$"}

@@ -1,5 +1,6 @@
 """Terminals for JSON numbers. Values are compared as exact decimals."""
 
+import functools
 import json
 import math
 from collections import defaultdict
@@ -13,6 +14,8 @@ _MAX_EXPONENT = 999
 _MAX_MULTIPLE_EXPONENT = 307  # A client reads a larger number as infinity, which is no integer.
 _MAX_FACTOR_DIGITS = 8  # llguidance computes remainders in 32 bits.
 _MANTISSA_WORK = 3_000
+_MAX_MANTISSA_DIGITS = 17  # Of a multiple with an exponent. An encoder needs no more for a double.
+_MAX_REMAINDER_COUNT = 128  # Each remainder of a mantissa's prefix is a terminal.
 _EXPONENT = "[eE][+-]?[0-9]{1,3}"
 _NUMBER = rf"/-?(0|[1-9][0-9]{{0,{MAX_DIGITS - 1}}})(\.[0-9]{{1,{MAX_DIGITS}}})?({_EXPONENT})?/"
 _ZERO = rf"/0(\.0+)?({_EXPONENT})?/"
@@ -36,7 +39,8 @@ class NumberTerminals:
 
     def define_integer(self) -> str:
         """It has no point: a model that prefers 9.5 would write 9.0, which clients decode as a float."""
-        return self._rules.define_terminal(f"{self.define_multiple(Decimal(1))} & /[^.]*/")
+        power = f"/[1-9]/ {self._define_exponent(0, _MAX_MULTIPLE_EXPONENT)}"
+        return self._rules.define_terminal(f'"-"? (/[0-9]+/ | /0{_EXPONENT}/ | {power})')
 
     def define_literals(self, values: Iterable[Decimal]) -> str:
         return self._rules.define_terminal(join_alternatives(map(self._format_literal, values)))
@@ -61,7 +65,8 @@ class NumberTerminals:
                 alternatives.append(f"{minus} {self._format_comparison(bound.copy_abs(), False, is_exclusive)}")
         return self._rules.define_terminal(join_alternatives(alternatives))
 
-    def define_multiple(self, factor: Decimal) -> str:
+    def define_multiple(self, bounds: list[tuple[Decimal, bool, bool]], factor: Decimal) -> str:
+        """It omits long mantissas that `bounds` exclude, because llguidance would need much fuel to find that out."""
         coefficient, power = _split_factor(factor)
         if coefficient == 1:
             zeros = rf"0{{{power}}}(\.0+)?" if power >= 0 else rf"(\.[0-9]{{1,{-power}}}0*)?"
@@ -72,7 +77,15 @@ class NumberTerminals:
             f"{mantissas} {self._define_exponent(low, _MAX_MULTIPLE_EXPONENT)}"
             for low, mantissas in self._define_mantissas(coefficient, power).items()
         ]
-        return self._rules.define_terminal(f'"-"? {join_alternatives([_ZERO, *alternatives])}')
+        alternatives = [f'"-"? {join_alternatives([_ZERO, *alternatives])}']
+        for sign in ("", "-"):
+            limits = [bound.copy_negate() if sign else bound for bound, is_upper, _ in bounds if is_upper != bool(sign)]
+            if (limit := min(limits, default=Decimal(10) ** _MAX_MULTIPLE_EXPONENT)) > 0:
+                alternatives += [
+                    f'"{sign}" {mantissas} {self._define_exponent(low, _MAX_MULTIPLE_EXPONENT)}'
+                    for low, mantissas in self._define_long_mantissas(coefficient, power, limit.adjusted())
+                ]
+        return self._rules.define_terminal(join_alternatives(alternatives))
 
     def define_nearest_exponent(self, bounds: list[tuple[Decimal, bool, bool]], factors: list[Decimal]) -> str | None:
         """A model that prefers an invalid mantissa cannot end it, and adds digits until only an exponent is left.
@@ -101,11 +114,11 @@ class NumberTerminals:
     def _define_mantissas(self, coefficient: int, power: int) -> dict[int, str]:
         """Return terminals for mantissas, by the lowest exponent that gives a multiple of `coefficient * 10**power`.
 
-        They have three digits, or the decimals of a power of ten. With more, 3.14159 would begin a multiple of 0.01.
+        They have up to three digits.
         """
         if coefficient == 1:
             mantissas = {power: [r"[1-9](\.0+)?"]}
-            for count in range(1, min(max(-power, 2), MAX_DIGITS) + 1):
+            for count in range(1, 3):
                 mantissas[power + count] = [rf"[1-9]\.[0-9]{{{count - 1}}}[1-9]0*"]
         else:
             mantissas = defaultdict(list)
@@ -116,6 +129,33 @@ class NumberTerminals:
                         mantissas[power + shift + 2].append(_format_decimal(str(number)[0], str(number)[1:])[1:-1])
                         break
         return {low: self._rules.define_terminal(f"/{'|'.join(texts)}/") for low, texts in mantissas.items()}
+
+    def _define_long_mantissas(self, coefficient: int, power: int, max_exponent: int) -> Iterable[tuple[int, str]]:
+        """Yield the lowest exponent and the terminal of mantissas with more digits than those of `_define_mantissas`.
+
+        Each further power of ten removes a 2 or a 5 from the divisor that their digits need.
+        """
+
+        @functools.cache
+        def define_digits(divisor: int, count: int, remainder: int, min_digit: int = 0, point: str = "") -> str:
+            """Match `count` digits whose number has `remainder`. The result is empty if there are none."""
+            if not count:
+                return "" if remainder else '""'
+            first_digits: dict[str, str] = defaultdict(str)
+            for digit in range(min_digit, 10):
+                if rest := define_digits(divisor, count - 1, (remainder - digit * 10 ** (count - 1)) % divisor):
+                    first_digits[rest] += str(digit)
+            alternatives = [f"/[{digits}]{point}/ {rest}" for rest, digits in first_digits.items()]
+            return self._rules.define_terminal(join_alternatives(alternatives)) if alternatives else ""
+
+        shifts = range(coefficient.bit_length(), -1, -1)
+        for divisor, shift in {coefficient // math.gcd(coefficient, 10**shift): shift for shift in shifts}.items():
+            for count in range(4, _MAX_MANTISSA_DIGITS + 1):
+                remainder_count = sum(divisor // math.gcd(divisor, 10**index) for index in range(1, count))
+                if (low := power + count - 1 + shift) > max_exponent or remainder_count > _MAX_REMAINDER_COUNT:
+                    break
+                if mantissas := define_digits(divisor, count, 0, 1, r"\."):
+                    yield low, f'{mantissas} "0"*'
 
     def _format_literal(self, value: Decimal) -> str:
         if not value:
