@@ -1,6 +1,6 @@
 """Converts the arguments of a call that has a tag for each key and value to JSON.
 
-A string stands between its tags as it is, so only the types that the schema allows tell `5` from `"5"`.
+A string stands between its tags as it is, so only the values that the schema allows tell `5` from `"5"`.
 """
 
 import json
@@ -10,7 +10,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from stagewire.model.chat import ArgumentTypes, TagFormat
+from stagewire.model.call_constraints import is_allowed
+from stagewire.model.chat import ArgumentTypes, JsonObject, TagFormat
 
 # In the text that `TaggedArguments` reads, these stand for control tokens. Decoded text has no surrogates.
 MARKER_CHARACTERS = "\udc00\udc01\udc02\udc03\udc04"
@@ -60,7 +61,12 @@ class TaggedArguments:
         self._unread_text = ""
         self._has_members = False
         self._types: tuple[str, ...] | None = None  # Of the current value. None between values.
+        self._constraints: JsonObject | None = None
         self._value_texts: list[str] = []
+
+    @property
+    def is_in_value(self) -> bool:
+        return self._types is not None
 
     def read_text(self, text: str) -> tuple[str, str | None]:
         """Return the JSON that `text` adds, and the text after the arguments if they have ended."""
@@ -74,6 +80,7 @@ class TaggedArguments:
             if (key := match[1]) is None:
                 return output + ("}" if self._has_members else "{}"), self._unread_text
             self._types = self._argument_types.get_types(key)
+            self._constraints = self._argument_types.get_constraints(key)
             output += (", " if self._has_members else "{") + _encode_string(key) + ": " + '"' * _is_string(self._types)
             self._has_members = True
 
@@ -90,7 +97,9 @@ class TaggedArguments:
         if not match:
             return ""
         value, self._value_texts = "".join(self._value_texts), []
-        return _convert_value(value, types)
+        converted = _convert_value(value, types)
+        is_valid = converted is not None and (self._constraints is None or is_allowed(converted, self._constraints))
+        return converted if converted and is_valid else _encode_string(value)
 
     def _ends_value(self, ending: re.Match[str], types: tuple[str, ...]) -> bool:
         """A string inside JSON may contain the ending that has neither a newline nor a control token."""
@@ -118,12 +127,13 @@ def _encode_string(text: str) -> str:
     return json.dumps(text, ensure_ascii=False)
 
 
-def _convert_value(text: str, types: Collection[str]) -> str:
+def _convert_value(text: str, types: Collection[str]) -> str | None:
+    """Return the JSON of `text` as one of `types` other than a string, or None."""
     if any(re.fullmatch(pattern, text) for name, pattern in SCALAR_PATTERNS.items() if name in types):
         return _JSON_LITERALS.get(text, text)
     if _is_container(text, types) and ("string" not in types or _is_json(text)):
         return text
-    return _encode_string(text)
+    return None
 
 
 def _is_json(text: str) -> bool:

@@ -61,6 +61,8 @@ def match_header(text: str, headers: tuple[str, ...]) -> bool | None:
 class JsonArguments:
     """Reads one JSON object in pieces."""
 
+    is_in_value = False  # As for `TaggedArguments`. No control token is part of this syntax.
+
     def __init__(self) -> None:
         self._depth = 0
         self._is_in_string = self._is_escaped = False

@@ -7,6 +7,8 @@ import re
 from collections.abc import Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from stagewire.model.call_tags import TaggedArguments
 from stagewire.model.call_text import PUNCTUATION, WHITESPACE, CallFormat, JsonArguments, match_header
 from stagewire.model.chat import Marker, OutputSyntax
@@ -39,6 +41,7 @@ class SectionParser:
         self._marker_text = ""  # It precedes `_held_text` in `_parse_marked_text`.
         self._leading_text = ""  # Blank text, which is content only if other content follows it.
         self._draft: list[Piece] = []  # From the first draft's header to the end of the reasoning.
+        self._draft_parser: SectionParser | None = None  # It reads `_draft` as an answer.
         self._draft_marker_text = ""
         self._is_draft_accepted = False
         self._is_header_expected = False
@@ -69,8 +72,8 @@ class SectionParser:
             self._end -= len(piece.text)
             self._resolve_marked_text(True)
             self._end = piece.end
-        if self._parse_text == self._parse_draft and not (piece.marker and piece.marker == self._syntax.reasoning_end):
-            self._draft.append(piece)
+        if self._parse_text == self._parse_draft and not self._ends_draft(piece.marker):
+            self._append_draft(piece)
         elif piece.marker is None or not self._parse_marker(piece.marker, piece.text):
             self._parse_text(piece.text)
             if piece.marker and self._parse_text == self._parse_line and self._has_line_calls:
@@ -93,6 +96,7 @@ class SectionParser:
         if (
             self._parse_text in (self._parse_separator, self._parse_arguments)
             and marker in self._format.marker_characters
+            and (marker == syntax.argument_markers[-1] or not self._arguments.is_in_value)
         ):
             self._parse_text(self._format.marker_characters[marker])
             return True
@@ -105,6 +109,8 @@ class SectionParser:
         if self._parse_text in (self._parse_separator, self._parse_arguments, self._discard_text):
             return False
         self._reject_header(self._end - len(text))  # In the grammar, no header continues after a control token.
+        if self._is_answer_json and self._has_content:  # It is inside a string.
+            return False
         is_first = not (self.is_reasoning or self._output.items) and self.reasoning_end is None
         if marker == syntax.reasoning_start and is_first:
             self.is_reasoning, self._leading_text = True, ""
@@ -199,7 +205,23 @@ class SectionParser:
             self._parse_line_start(text)
 
     def _parse_draft(self, text: str) -> None:
+        """`text` begins before the header of the first draft."""
+        syntax = replace(self._syntax, is_single_call=False, is_header_required=False, has_json_content=False)
+        self._draft_parser = parser = SectionParser(syntax, ItemList())
+        parser.is_reasoning, parser.reasoning_end, parser._is_draft_accepted = False, self._end, True
+        parser._begin_call(text)
         self._draft.append(Piece(text, self._end))
+
+    def _append_draft(self, piece: Piece) -> None:
+        self._draft.append(piece)
+        if self._draft_parser is not None:
+            self._draft_parser.parse_piece(piece)
+
+    def _ends_draft(self, marker: Marker | None) -> bool:
+        """Inside the arguments of a draft, the end of the reasoning is part of a string."""
+        parser = self._draft_parser
+        is_in_arguments = parser is not None and parser._parse_text == parser._parse_arguments
+        return marker is not None and marker == self._syntax.reasoning_end and not is_in_arguments
 
     def _accept_draft(self) -> None:
         (first, *pieces), self._draft, self._leading_text = self._draft, [], ""

@@ -11,10 +11,14 @@ from llguidance import LLTokenizer
 
 from stagewire.model.call_text import ARGUMENTS_KEYS, HEADER_OPENINGS, PUNCTUATION
 from stagewire.model.chat import Marker, OutputSyntax, ToolChoice
+from stagewire.model.llama.output_matcher import TRAILING_CHARACTERS
 from stagewire.model.llama.schema.rules import join_alternatives
 from stagewire.model.llama.tool_syntax import ToolSyntax
 
 _WHITESPACE = r"/[ \t\n]*/"
+# The token that closes a value may have further characters. `OutputMatcher` ends the output after that token.
+_PADDING = r"/[ \t\r\n]{1,32}/?"
+_TRAILER = join_alternatives(map(json.dumps, TRAILING_CHARACTERS)) + "{1,32}"
 _TERMINALS = [
     "TEXT: /(?s:.+)/",
     r"SPACE: /[ \n]{1,3}/",  # Where no text is allowed, a model could fill `max_tokens` with unlimited whitespace.
@@ -25,6 +29,7 @@ _TERMINALS = [
     "TAIL: /(?s:.{1,32})/",
     rf"GAP: /[ \t\n{PUNCTUATION}]{{1,32}}/",
     r"CALL_END: /[ \t\n]{0,9}\}/",
+    f"TRAILER: {_TRAILER}",
 ]
 
 
@@ -52,7 +57,7 @@ class AnswerRules:
 
     def list_rules(self) -> list[str]:
         if not self._choice.tools and not self._has_reasoning:
-            return ['start: " "? value']  # A SentencePiece model begins its answer with a space.
+            return [f'start: " "? value {_PADDING}']  # A SentencePiece model begins its answer with a space.
         rules = {"start": self._format_start(), **self._define_text()}
         if self._choice.tools:
             rules |= self._define_calls()
@@ -63,7 +68,7 @@ class AnswerRules:
         if is_free := self._is_free:
             answer = "text (call after_call)?"
         else:
-            answers = ["value"] * self._has_value + ["first_call after_call"] * bool(choice.tools)
+            answers = [f"value {_PADDING}"] * self._has_value + ["first_call after_call"] * bool(choice.tools)
             answer = f"SPACE? {join_alternatives(answers)}"
         if not self._has_reasoning:
             return answer
@@ -96,7 +101,7 @@ class AnswerRules:
         if self._has_reasoning and syntax.tag_format == "arg_key":
             # A control token may end this header, so it is no lazy lexeme. The text after a marker excludes it.
             rules["QUOTATION"] = (
-                rf"TEXT & ~({_WHITESPACE} {join_alternatives(map(json.dumps, syntax.call_names))} /(\n(?s:.*))?/)"
+                rf"TEXT & ~({_WHITESPACE} {join_alternatives(map(json.dumps, syntax.call_names))} /([\n<](?s:.*))?/)"
             )
             endings, marker = [syntax.reasoning_end, syntax.call_start], self._call_start
             item = format_item("TEXT", endings, f"{marker}+ {format_item('QUOTATION', endings)}", f"{marker}* draft")
@@ -159,7 +164,7 @@ class AnswerRules:
                 rules["draft"] += f" | text_opening SPACE? object {ending}"
         continuation = self._format_continuation(openings)
         if not self._choice.is_parallel:
-            ending, continuation = "", f'SPACE? ("]" {continuation} | ",")'
+            ending, continuation = "", f'SPACE? ("]" {continuation} | "," TRAILER?)'
         calls = {"call": f"opening SPACE? object {ending}", "first_call": f"first_opening SPACE? object {ending}"}
         return rules | calls | {"after_call": continuation}
 
@@ -183,7 +188,7 @@ class AnswerRules:
         """Masking a call beyond the limit would garble it into content, so the output ends with one of `openings`."""
         if self._choice.is_parallel:
             return "text (call text)*" if self._is_free else "(GAP? call)* tail?"
-        return f"text {join_alternatives(openings)}?" if self._is_free else '""'
+        return f"text {join_alternatives(openings)}?" if self._is_free else "TRAILER?"
 
     def _format_object(self, header: str) -> str:
         """`header` has a placeholder for the index of a tool."""

@@ -11,6 +11,7 @@ from llguidance import LLTokenizer
 from stagewire.model.chat import InputError, InputName, JsonObject, OutputSyntax, ResponseSchema, Tool, ToolChoice
 from stagewire.model.llama.answer_rules import AnswerRules, format_marker
 from stagewire.model.llama.matcher import check_grammar, walk_grammar
+from stagewire.model.llama.output_matcher import format_header
 from stagewire.model.llama.schema.compiler import SchemaCompiler
 from stagewire.model.llama.schema.rules import RuleSet, SchemaError
 from stagewire.model.llama.schema.tagged_compiler import TaggedCompiler
@@ -36,8 +37,10 @@ class GrammarSource(msgspec.Struct, frozen=True):
 class GrammarBuilder:
     """Each grammar is compiled once here, so that an unsupported one is refused before the request is accepted."""
 
-    def __init__(self, tokenizer: LLTokenizer, source: GrammarSource) -> None:
+    def __init__(self, tokenizer: LLTokenizer, markup_ids: list[int], source: GrammarSource) -> None:
+        """`markup_ids` are the control tokens that have text."""
         self._tokenizer = tokenizer
+        self._markup_ids = markup_ids
         self._source = source
 
     def build_grammar(self) -> str:
@@ -57,7 +60,9 @@ class GrammarBuilder:
                 compiler = TaggedCompiler(rules, tag_format, markers)
             for index, tool in enumerate(choice.tools):
                 symbols[f"arguments{index}"] = _compile_tool(compiler, tool, syntax)
-            lines = [*answer_rules.list_rules(), *(": ".join(item) for item in symbols.items())]
+            value_end_ids = [marker.token_id for marker in syntax.argument_markers[-1:]]  # It always ends a value.
+            header = format_header(token_id for token_id in self._markup_ids if token_id not in value_end_ids)
+            lines = [header, *answer_rules.list_rules(), *(": ".join(item) for item in symbols.items())]
             grammar = "\n".join([*lines, *rules.list_definitions(" ".join(symbols.values()))])
             check_grammar(self._tokenizer, grammar)
         return grammar

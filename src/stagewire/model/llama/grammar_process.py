@@ -11,7 +11,7 @@ from tokenizers import Tokenizer
 from stagewire.model.chat import InputError, InputName, Prompt, TrialAbortedError
 from stagewire.model.fork_server import MAX_CPU_TIME_S, MAX_MEMORY_MIB, ForkServer, JobAbortedError, serve_jobs
 from stagewire.model.llama.grammar import GrammarBuilder, GrammarSource, check_schema_sizes
-from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
+from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer, list_markup_ids
 
 _RECURSION_LIMIT = 5_000  # `SchemaCompiler` uses up to 8 frames for each level of a schema.
 _SETUP_DECODER = msgspec.msgpack.Decoder(tuple[str, list[int]])
@@ -54,11 +54,12 @@ class GrammarCompiler:
 
 def _create_job_handler(setup: bytes) -> Callable[[bytes], bytes]:
     document, eos_token_ids = _SETUP_DECODER.decode(setup)
-    tokenizer = create_grammar_tokenizer(Tokenizer.from_str(document), eos_token_ids)
+    encoder = Tokenizer.from_str(document)
+    tokenizer, markup_ids = create_grammar_tokenizer(encoder, eos_token_ids), list_markup_ids(encoder, eos_token_ids)
 
     def handle_job(job: bytes) -> bytes:
         try:
-            builder = GrammarBuilder(tokenizer, msgspec.json.decode(job, type=GrammarSource))
+            builder = GrammarBuilder(tokenizer, markup_ids, msgspec.json.decode(job, type=GrammarSource))
             return msgspec.json.encode(builder.build_grammar())
         except InputError as error:
             return msgspec.json.encode((error.name, str(error)))

@@ -42,6 +42,12 @@ def create_grammar_tokenizer(encoder: Tokenizer, eos_token_ids: list[int]) -> LL
     return LLTokenizer(TokenizerWrapper(_LosslessEncoder(tokenizer)), eos_token=tokenizer.eos_tokens)
 
 
+def list_markup_ids(encoder: Tokenizer, eos_token_ids: list[int]) -> list[int]:
+    """Return the control tokens whose text an answer keeps, such as `</think>`."""
+    tokens = (token for token in describe_encoder(encoder)["added_tokens"] if token["id"] not in eos_token_ids)
+    return [token["id"] for token in tokens if is_control_token(token) and not token["special"]]
+
+
 def get_token_bytes(tokenizer: LLTokenizer, token_id: int) -> bytes:
     """llguidance marks special tokens with the prefix 0xFF, so that byte's own token is a special one without text."""
     if token_id >= tokenizer.vocab_size:  # The logits may be padded beyond the vocabulary.

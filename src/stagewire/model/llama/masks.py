@@ -4,16 +4,18 @@ A mask depends only on the grammar and the tokens. llguidance frees no states an
 time limits a matcher's memory. It also chooses the thread.
 """
 
+import functools
 import threading
 import time
 import weakref
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from llguidance import LLMatcher, LLTokenizer
+from llguidance import LLTokenizer
 
 from stagewire.model.fork_server import STACK_BYTES
 from stagewire.model.llama.matcher import create_matcher, replay_tokens
+from stagewire.model.llama.output_matcher import OutputMatcher, find_extension_bits
 
 SLOW_MASK_S = 0.003  # Above the cost of visiting a vocabulary, a mask's time goes into building lexer states.
 SLOWEST_MASK_S = 0.1  # Only ambiguous patterns take longer.
@@ -31,8 +33,8 @@ class SequenceMasks:
     def __init__(self, grammar: str, token_ids: list[int]) -> None:
         self.grammar = grammar
         self.token_ids = token_ids
-        self.matcher: LLMatcher | None = None  # It has consumed all tokens before the latest one.
-        self.replay: tuple[LLMatcher, Iterator[None]] | None = None  # The next `matcher`, and its remaining steps.
+        self.matcher: OutputMatcher | None = None  # It has consumed all tokens before the latest one.
+        self.replay: tuple[OutputMatcher, Iterator[None]] | None = None  # The next `matcher`, and its remaining steps.
         self.is_replay_exact = False
         self.work_s = 0.0  # Of `replay`, or else of the masks of `matcher`.
         self.cached_work_s = 0.0  # Of the slow masks of `matcher`.
@@ -49,6 +51,10 @@ class MaskScheduler:
         self._executors = {kind: ThreadPoolExecutor(1, f"grammar-{kind}") for kind in kinds}
         self._slow_sequences: weakref.WeakSet[SequenceMasks] = weakref.WeakSet()
         self._lock = threading.Lock()
+
+    @functools.cached_property
+    def _extension_bits(self) -> int:
+        return find_extension_bits(self._tokenizer)
 
     def open_sequence(self, grammar: str, token_ids: list[int]) -> SequenceMasks:
         masks = SequenceMasks(grammar, token_ids)
@@ -88,8 +94,9 @@ class MaskScheduler:
         if matcher is None and (matcher := self._advance_replay(masks)) is None:
             return None
         started_at = time.thread_time()
-        matcher.consume_tokens(token_ids[-1:])
-        mask: bytes = matcher.compute_bitmask()
+        if token_ids:
+            matcher.consume_token(token_ids[-1])
+        mask = matcher.compute_bitmask()
         self._record_work(masks, time.thread_time() - started_at)
         if not matcher.is_error():
             masks.is_replay_exact = False
@@ -100,10 +107,11 @@ class MaskScheduler:
         masks.is_replay_exact = is_new
         return None
 
-    def _advance_replay(self, masks: SequenceMasks) -> LLMatcher | None:
+    def _advance_replay(self, masks: SequenceMasks) -> OutputMatcher | None:
         """Run one slice. Return the matcher once it has consumed all tokens before the latest one."""
         if masks.replay is None:
-            matcher = create_matcher(self._tokenizer, masks.grammar, bool(masks.token_ids))
+            text_matcher = create_matcher(self._tokenizer, masks.grammar, bool(masks.token_ids))
+            matcher = OutputMatcher(self._tokenizer, self._extension_bits, masks.grammar, text_matcher)
             masks.replay = matcher, replay_tokens(matcher, masks.token_ids[:-1], masks.is_replay_exact)
             masks.work_s = 0.0
         (matcher, steps), started_at = masks.replay, time.thread_time()

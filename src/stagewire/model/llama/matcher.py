@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 
+from stagewire.model.llama.output_matcher import OutputMatcher
 from stagewire.model.llama.schema.rules import SchemaError, UnsupportedKeywordError
 
 # A check visits only some states of a terminal, so the stage allows at least twice the fuel of any check.
@@ -39,7 +40,7 @@ def create_matcher(
     return LLMatcher(tokenizer, grammar, log_level=0, limits=limits)
 
 
-def replay_tokens(matcher: LLMatcher, token_ids: list[int], is_exact: bool) -> Iterator[None]:
+def replay_tokens(matcher: OutputMatcher, token_ids: list[int], is_exact: bool) -> Iterator[None]:
     """Yield after each token. If `is_exact`, repeat each mask, so that no step needs more fuel than it did at first."""
     released_at = time.perf_counter()
     for token_id in token_ids:

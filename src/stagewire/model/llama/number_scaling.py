@@ -58,12 +58,17 @@ def would_scale_number(tokenizer: LLTokenizer, state: SamplingState, logits: Log
 
 
 def _is_in_number(tokenizer: LLTokenizer, state: SamplingState) -> bool:
-    line = _read_last_line(tokenizer, state)
-    return bool(_NUMBER_ENDING.search(line)) and b'"' not in _STRING.sub(b"", line)
-
-
-def _read_last_line(tokenizer: LLTokenizer, state: SamplingState) -> bytes:
-    """JSON under a grammar has no line break and no control token, and begins after one."""
+    """No JSON string has a line break. The JSON may begin after any control token, which a string may also contain."""
+    text = b""
     token_ids = reversed(state.token_ids[state.prompt_count :])
-    text_ids = list(itertools.takewhile(lambda token_id: not tokenizer.is_special_token(token_id), token_ids))
-    return bytes(tokenizer.decode_bytes(text_ids[::-1])).rpartition(b"\n")[2]
+    for is_control, group in itertools.groupby(token_ids, tokenizer.is_special_token):
+        if is_control and text:
+            continue
+        _, line_break, line = tokenizer.decode_bytes([*group][::-1]).rpartition(b"\n")
+        if not _NUMBER_ENDING.search(text := line + text):
+            return False
+        if b'"' not in _STRING.sub(b"", text):
+            return True
+        if line_break:
+            break
+    return False

@@ -5,9 +5,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import get_args
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from stagewire.model.chat import ArgumentTypes, JsonObject
+from stagewire.model.llama.schema.constraint_builder import ConstraintBuilder
 from stagewire.model.llama.schema.document import Node, Schema, SchemaDocument, TypeName
 
 ALL_TYPES: frozenset[str] = frozenset(get_args(TypeName))
@@ -26,10 +27,10 @@ _VALUE_TYPES = {
 def find_argument_types(parameters: JsonObject) -> ArgumentTypes:
     """The result may have types that the schema excludes for another reason. Raises `RecursionError`."""
     root = copy.deepcopy(parameters)  # The document rewrites references.
-    finder = _TypeFinder(SchemaDocument(root, is_strict=False))
+    finder = _TypeFinder(document := SchemaDocument(root, is_strict=False))
     declared: dict[str, set[str]] = defaultdict(set)
     other_types: set[str] = set()
-    for node in finder.list_combined_nodes(root):
+    for node in (nodes := list(finder.list_combined_nodes(root))):
         for key, schema in node.properties.items():
             declared[key] |= finder.find_types(schema)
         other_types.update(*map(finder.find_types, node.pattern_properties.values()))
@@ -38,7 +39,25 @@ def find_argument_types(parameters: JsonObject) -> ArgumentTypes:
         elif node.pattern_properties:
             other_types |= ALL_TYPES
     types = {key: tuple(sorted(names)) for key, names in declared.items()}
-    return ArgumentTypes(types, tuple(sorted(other_types or ALL_TYPES)))
+    result = ArgumentTypes(types, tuple(sorted(other_types or ALL_TYPES)))
+    if (owner := _find_member_node(nodes)) is None:
+        return result
+    builder = ConstraintBuilder(document)
+
+    def build_constraints(schema: Schema | UnsetType) -> JsonObject | None:
+        is_union = isinstance(schema, dict) and finder.find_types(schema) - {"null"} > {"string"}
+        return builder.build_constraints(schema) if isinstance(schema, dict) and is_union else None
+
+    constraints = {key: item for key, schema in owner.properties.items() if (item := build_constraints(schema))}
+    return ArgumentTypes(types, result.undeclared, constraints, build_constraints(owner.additional_properties))
+
+
+def _find_member_node(nodes: list[Node]) -> Node | None:
+    """Return the node that has the only schema of each argument, if there is one."""
+    if any(node.pattern_properties or node.enum is not None or node.const is not UNSET for node in nodes):
+        return None
+    owners = [node for node in nodes if node.properties or isinstance(node.additional_properties, dict)]
+    return owners[0] if len(owners) == 1 else None
 
 
 class _TypeFinder:

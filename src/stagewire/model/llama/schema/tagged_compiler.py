@@ -2,20 +2,23 @@
 
 import json
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import astuple
 
+from stagewire.model.call_constraints import checks_containers
 from stagewire.model.call_tags import CONTAINER_OPENINGS, PYTHON_LITERALS, SCALAR_PATTERNS
 from stagewire.model.chat import ArgumentTypes, JsonObject, TagFormat
 from stagewire.model.llama.schema.argument_types import ALL_TYPES
 from stagewire.model.llama.schema.compiler import Branch, SchemaCompiler, allows_type
 from stagewire.model.llama.schema.containers import ContainerRules, Member
 from stagewire.model.llama.schema.document import Node, Schema
+from stagewire.model.llama.schema.formats import FORMAT_PATTERNS
 from stagewire.model.llama.schema.rules import RuleSet, join_alternatives
 from stagewire.model.llama.schema.strings import StringTerminals
 
 _PARAMETER_END = r"/\n?<\/parameter>/"
+_CLOSED_STRINGS = r'/([^"]|"([^"\\]|\\.)*")*/'
 _UNCONSTRAINED = astuple(Node())
 
 
@@ -46,7 +49,7 @@ class TaggedCompiler(SchemaCompiler):
 
     def _compile_tags(self, key: str, name: str | None, schemas: Iterable[Schema]) -> Member | None:
         branches = self._combine_branches(map(self._expand_schema, schemas))
-        if not (values := self._list_values(branches, self._types.get_types(name))):
+        if not (values := self._list_values(branches, self._types.get_types(name), self._types.get_constraints(name))):
             return None
         if name is None:  # The parser reads a key that another alternative declares with that one's types.
             declared = [f"~{self._raw_strings.define_literals(self._types.declared)}"] if self._types.declared else []
@@ -58,26 +61,33 @@ class TaggedCompiler(SchemaCompiler):
             opening = self._rules.define_terminal(rf'"<parameter=" {key} ">\n"')
         return self._rules.define_choice([f"{self._space} {opening}"]), self._rules.define_choice(values)
 
-    def _list_values(self, branches: list[Branch], types: tuple[str, ...]) -> list[str]:
-        """Each includes its closing tag. The parser takes text for one of the other `types` if it can."""
+    def _list_values(self, branches: list[Branch], types: tuple[str, ...], constraints: JsonObject | None) -> list[str]:
+        """Each includes its closing tag. The parser takes text for one of the other `types` if `constraints` allow it.
+
+        The lexer is greedy, so a string with the opening of a container would displace the rules of that container.
+        Such a string is allowed only if every such text is a valid string, and the parser validates the containers.
+        """
         is_free = any(all(astuple(node) == _UNCONSTRAINED for node in branch) for branch in branches)
         if is_free and ALL_TYPES.issubset(types):
-            return self._close_string(self._raw_strings.define_length())
+            return self._close_string(self._raw_strings.define_length(), types)
         scalar_patterns = [pattern for name, pattern in SCALAR_PATTERNS.items() if name in types]
-        openings = [re.escape(text) + "(?s:.*)" for name, text in CONTAINER_OPENINGS.items() if name in types]
+        container_types = [name for name in CONTAINER_OPENINGS if name in types]
+        if constraints and checks_containers(constraints) and any(map(_allows_any_container_text, branches)):
+            container_types = []
+        exclusions = scalar_patterns * (constraints is None) + _list_opening_patterns(container_types)
         values = []
         for branch in branches:
             if "string" in types and allows_type(branch, "string"):
                 string = self._compile_string(branch, self._raw_strings)
-                if string and (patterns := scalar_patterns + openings):
-                    string = self._rules.intersect_terminals([string, f"~/{'|'.join(patterns)}/"])
-                values += self._close_string(string) if string else []
+                if string and exclusions:
+                    string = self._rules.intersect_terminals([string, f"~/{'|'.join(exclusions)}/"])
+                values += self._close_string(string, types) if string else []
             for scalar in filter(None, self._list_scalars(branch) if scalar_patterns else ()):
                 literal = PYTHON_LITERALS.get(scalar.strip('"'))
                 spellings = join_alternatives([scalar, f'"{literal}"']) if literal else scalar
                 if terminal := self._rules.intersect_terminals([spellings, f"/{'|'.join(scalar_patterns)}/"]):
                     values.append(self._close_terminal(terminal))
-        if container_types := [name for name in CONTAINER_OPENINGS if name in types]:
+        if container_types:
             restriction = Node(type=container_types)  # type: ignore[arg-type]
             containers = [(*branch, restriction) for branch in branches if allows_type(branch, *container_types)]
             if symbol := self._compile_branches(containers):
@@ -90,9 +100,26 @@ class TaggedCompiler(SchemaCompiler):
             return f"{terminal} {self._markers[3]}"
         return self._rules.define_terminal(f"{terminal} {_PARAMETER_END}")
 
-    def _close_string(self, terminal: str) -> list[str]:
+    def _close_string(self, terminal: str, types: tuple[str, ...]) -> list[str]:
+        """It ends at the first ending that `TaggedArguments` finds, which skips those in the strings of a container."""
         if self._markers:
             return [self._close_terminal(terminal)]
-        if not (text := self._rules.intersect_terminals([terminal, r"~/(?s:.*)<\/parameter>(?s:.*)/"])):
-            return []
-        return [self._rules.define_terminal(rf'({text} "\n" | ({text} & ~/(?s:.*)\n/)) "</parameter>"')]
+        before_ending = "/(?s:.*)/"
+        if openings := _list_opening_patterns(types):
+            before_ending = rf"/(?s:.*)\n/ | ({before_ending} & ~/{'|'.join(openings)}/) | {_CLOSED_STRINGS}"
+        ending = self._rules.define_terminal(f'({before_ending}) "</parameter>"')
+        closed = rf'({terminal} "\n" | ({terminal} & ~/(?s:.*)\n/)) "</parameter>"'
+        return list(filter(None, [self._rules.intersect_terminals([closed, ending, f"~({ending} /(?s:.+)/)"])]))
+
+
+def _list_opening_patterns(types: Collection[str]) -> list[str]:
+    return [re.escape(text) + "(?s:.*)" for name, text in CONTAINER_OPENINGS.items() if name in types]
+
+
+def _allows_any_container_text(branch: Branch) -> bool:
+    return allows_type(branch, "string") and all(
+        (node.enum, node.pattern, node.max_length) == (None, None, None)
+        and node.format not in FORMAT_PATTERNS
+        and node.min_length <= len("[]")
+        for node in branch
+    )
