@@ -93,10 +93,7 @@ SCHEMA_VALUES = [
 
 
 def spell_json(value, generator):
-    """A line break never follows `{`."""
-    indent, separators = generator.choice([(None, None), (None, (",", ":")), (2, None), ("\t", None)])
-    text = json.dumps(value, ensure_ascii=generator.random() < 0.2, indent=indent, separators=separators)
-    return re.sub(r"\{\n\s*", "{", text)
+    return json.dumps(value, ensure_ascii=generator.random() < 0.2, separators=generator.choice([None, (",", ":")]))
 
 
 def spell_call(family, arguments, generator):
@@ -172,20 +169,25 @@ def encode_piece(model, piece):
 
 
 def generate_value(model, fields, pieces, is_recovering=False):
-    """Return the last item, or the text so far once the mask excludes one of `pieces`."""
+    """Return the last item, or the text so far once the mask excludes more of `pieces` than a line break."""
     request = model.parse_request(messages=MESSAGES, max_tokens=512, temperature=0, **fields)
     state = SamplingState(request.sampling, list(request.prompt_ids), len(request.prompt_ids))
     output = OutputText(model.tokenizer.create_detokenizer(), request.sampling)
-    for preferred_id in [*(token_id for piece in pieces for token_id in encode_piece(model, piece)), model.eos_id]:
+    pending_ids = [*(token_id for piece in pieces for token_id in encode_piece(model, piece)), model.eos_id]
+    while True:
         logits = np.zeros(model.encoder.get_vocab_size(), np.float32)
-        logits[preferred_id] = 50
+        logits[preferred_id := pending_ids.pop(0)] = 50
         state.backend_state = None if is_recovering else state.backend_state
         if (token_id := model.sampler.sample_token(state, logits).token_id) is None:
             break
-        if token_id != preferred_id:
-            return "masked", "".join(output.texts)
         state.token_ids.append(token_id)
         output.append_token(token_id)
+        if token_id != preferred_id:
+            line, line_break, _ = model.encoder.decode([preferred_id]).partition("\n")
+            if not (line_break and line.strip().startswith(output.texts[-1].strip()) and output.texts[-1]):
+                return "masked", "".join(output.texts[:-1])
+            rest = line.strip().removeprefix(output.texts[-1].strip())
+            pending_ids[:0] = [token_id for character in rest for token_id in encode_piece(model, character)]
     positions = output.withheld_counts, output.omitted_indexes
     text = "".join(output.texts) + output.get_held_text()
     result = ReferenceOutput(state.token_ids[state.prompt_count :], output.texts, text, "stop", [], *positions)
@@ -216,7 +218,7 @@ def test_valid_value_reaches_the_client_in_any_tokenization(tmp_path, family):
 
 @pytest.fixture(scope="module")
 def models(tmp_path_factory):
-    pieces = ['"}}\n', '"}\n', '",\n']
+    pieces = ['"}}\n', '"}};', '"}\n', '",\n', '",']
     return {family: create_model(tmp_path_factory.mktemp(family), family, pieces) for family in ("glm", "plain")}
 
 
@@ -248,7 +250,7 @@ def test_tagged_value_is_kept_also_by_a_rebuilt_matcher(models, schema, text, ex
     ("fields", "pieces", "kind"),
     [
         ({"response_format": {"type": "json_object"}}, [*'{"a": "x', '"}\n'], "content"),
-        ({"response_format": {"type": "json_object"}}, [*'{"a": "', '",\n', *'  "a": "x"\n}'], "content"),
+        ({"response_format": {"type": "json_object"}}, [*'{"a": "', '",\n', *'"a": "x"}'], "content"),
         (
             {"tools": [{"type": "function", "name": "get", "parameters": describe_property(STRING)}]}
             | {"tool_choice": {"type": "function", "name": "get"}},
@@ -261,9 +263,11 @@ def test_token_that_closes_a_string_may_have_a_line_break(models, fields, pieces
     assert generate_value(models["plain"], fields, pieces) == (kind, {"a": "x"})
 
 
-def test_complete_answer_gets_no_further_whitespace(models):
-    request = models["plain"].parse_request(prompt="Hi", response_format={"type": "json_object"})
-    assert models["plain"].generate(request, "{} \n").text == "{}"
+def test_named_call_ends_with_the_token_that_closes_it(models):
+    tools = [{"type": "function", "name": "get", "parameters": describe_property(STRING)}]
+    request = models["plain"].parse_request(input="Hi", tools=tools, tool_choice={"type": "function", "name": "get"})
+    call = '{"name": "get", "arguments": {"a": "x"}};'
+    assert models["plain"].generate(request, f"{call} \n").text == call
 
 
 @pytest.mark.parametrize("is_strict", [False, True])

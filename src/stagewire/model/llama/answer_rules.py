@@ -16,9 +16,6 @@ from stagewire.model.llama.schema.rules import join_alternatives
 from stagewire.model.llama.tool_syntax import ToolSyntax
 
 _WHITESPACE = r"/[ \t\n]*/"
-# The token that closes a value may have further characters. `OutputMatcher` ends the output after that token.
-_PADDING = r"/[ \t\r\n]{1,32}/?"
-_TRAILER = join_alternatives(map(json.dumps, TRAILING_CHARACTERS)) + "{1,32}"
 _TERMINALS = [
     "TEXT: /(?s:.+)/",
     r"SPACE: /[ \n]{1,3}/",  # Where no text is allowed, a model could fill `max_tokens` with unlimited whitespace.
@@ -29,7 +26,8 @@ _TERMINALS = [
     "TAIL: /(?s:.{1,32})/",
     rf"GAP: /[ \t\n{PUNCTUATION}]{{1,32}}/",
     r"CALL_END: /[ \t\n]{0,9}\}/",
-    f"TRAILER: {_TRAILER}",
+    # The token that closes the last call may have further characters. `OutputMatcher` ends the output after it.
+    f"TRAILER: {join_alternatives(map(json.dumps, TRAILING_CHARACTERS))}{{1,32}}",
 ]
 
 
@@ -57,7 +55,7 @@ class AnswerRules:
 
     def list_rules(self) -> list[str]:
         if not self._choice.tools and not self._has_reasoning:
-            return [f'start: " "? value {_PADDING}']  # A SentencePiece model begins its answer with a space.
+            return ['start: " "? value']  # A SentencePiece model begins its answer with a space.
         rules = {"start": self._format_start(), **self._define_text()}
         if self._choice.tools:
             rules |= self._define_calls()
@@ -68,7 +66,7 @@ class AnswerRules:
         if is_free := self._is_free:
             answer = "text (call after_call)?"
         else:
-            answers = [f"value {_PADDING}"] * self._has_value + ["first_call after_call"] * bool(choice.tools)
+            answers = ["value"] * self._has_value + ["first_call after_call"] * bool(choice.tools)
             answer = f"SPACE? {join_alternatives(answers)}"
         if not self._has_reasoning:
             return answer

@@ -4,8 +4,8 @@ import msgspec
 
 from stagewire.model.llama.schema.rules import RuleSet, format_repetition
 
-# With unlimited whitespace, a model can fill `max_tokens` with it. A token that closes a string may have a line break.
-_SPACE = r"( |(\r?\n){1,2}[ \t]{0,64})?"
+# With unlimited whitespace, a model can fill `max_tokens` with it. After a line break, it seldom closes an object.
+_SPACE = " ?"
 # An object's rules have a parameter of 64 bits: one for each key that has been written, then a counter.
 MAX_TRACKED_KEYS = 50
 _OPTIONAL_COUNT = "[53:64]"  # Of the keys that are not required.
@@ -32,8 +32,7 @@ class ContainerRules:
         """With a `closing_tag`, an object has no other punctuation than that of its members."""
         self._rules = rules
         self._comma, self._colon = (rules.define_terminal(f"/ ?{text}{_SPACE}/") for text in ",:")
-        self._open_array = rules.define_terminal(rf"/\[{_SPACE}/")
-        self._open_object = rules.define_terminal(r"/\{ ?/")  # After a line break, a small model seldom closes it.
+        self._open_array, self._open_object = (rules.define_terminal(rf"/\{text}{_SPACE}/") for text in "[{")
         self._close_array, self._close_object = (rules.define_terminal(rf"/{_SPACE}\{text}/") for text in "]}")
         if closing_tag is not None:
             self._open_object, self._colon, self._comma, self._close_object = "", "", "", closing_tag
