@@ -183,10 +183,10 @@ def generate_value(model, fields, pieces, is_recovering=False):
         state.token_ids.append(token_id)
         output.append_token(token_id)
         if token_id != preferred_id:
-            line, line_break, _ = model.encoder.decode([preferred_id]).partition("\n")
-            if not (line_break and line.strip().startswith(output.texts[-1].strip()) and output.texts[-1]):
+            line, line_break, _ = model.encoder.id_to_token(preferred_id).partition("\n")
+            if not (line_break and output.texts[-1] and line.startswith(output.texts[-1])):
                 return "masked", "".join(output.texts[:-1])
-            rest = line.strip().removeprefix(output.texts[-1].strip())
+            rest = line.removeprefix(output.texts[-1])
             pending_ids[:0] = [token_id for character in rest for token_id in encode_piece(model, character)]
     positions = output.withheld_counts, output.omitted_indexes
     text = "".join(output.texts) + output.get_held_text()

@@ -55,7 +55,7 @@ class AnswerRules:
 
     def list_rules(self) -> list[str]:
         if not self._choice.tools and not self._has_reasoning:
-            return ['start: " "? value']  # A SentencePiece model begins its answer with a space.
+            return ['start: " "? value " "?']  # A SentencePiece model begins its answer with a space.
         rules = {"start": self._format_start(), **self._define_text()}
         if self._choice.tools:
             rules |= self._define_calls()
@@ -66,7 +66,7 @@ class AnswerRules:
         if is_free := self._is_free:
             answer = "text (call after_call)?"
         else:
-            answers = ["value"] * self._has_value + ["first_call after_call"] * bool(choice.tools)
+            answers = ['value " "?'] * self._has_value + ["first_call after_call"] * bool(choice.tools)
             answer = f"SPACE? {join_alternatives(answers)}"
         if not self._has_reasoning:
             return answer
