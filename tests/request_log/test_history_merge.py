@@ -70,7 +70,7 @@ def test_both_sides_of_a_forget_keep_their_requests_cancels_and_deletes(view_cha
         accepted += [large.complete_request(next(keys)), small.complete_request(next(keys))]
         assert [request.group_id == shared[0].group_id for request in accepted] == [True, False] * 2
         cluster.network.heal()
-        cluster.wait_until(lambda: large.get_view(shared[0]).is_closed)
+        cluster.wait_until(lambda: large.get_view(shared[0]).is_closed and large.log.has_majority(shared[0].request_id))
         assert read_statuses(large, shared[0], accepted[0]) == ["erased", "running"]  # It first imports its rows.
         wait_until_merged(cluster)
         for node in cluster.nodes:

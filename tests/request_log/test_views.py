@@ -1,4 +1,5 @@
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -44,7 +45,7 @@ def test_closed_view_outranks_open_ones_and_continues_only_a_proven_history():
     second, distant = replace(first, view_id=1, epoch=1), replace(first, view_id=2, epoch=100)
     closed, sibling = (replace(second, view_id=each, epoch=2, clock_id=each, complete_epoch=1) for each in (3, 4))
     views = [first, second, distant, closed, sibling]
-    assert sorted(views[::-1], key=lambda view: view.precedence) == views
+    assert all(lower.precedence < higher.precedence for lower, higher in pairwise(views))
     assert [closed.continues_history(each) for each in (first, second, distant)] == [True, False, False]
     assert distant.continues_history(first) and not sibling.continues_history(closed)
 

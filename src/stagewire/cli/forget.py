@@ -24,7 +24,8 @@ def run_forget(
 ) -> None:
     """Declare entry nodes and their data directories gone for good. Requires STAGEWIRE_CLUSTER_KEY.
 
-    Never forget a node that is only cut off, or that may return: cancels and deletes that only it knows are undone.
+    Never forget a node that is only cut off: the requests, cancels and deletes that only it knows are missing until
+    it returns, and a request may end differently on each side.
     """
     for address in addresses:
         if not re.fullmatch(STORE_ID_PATTERN, address):

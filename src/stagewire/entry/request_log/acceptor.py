@@ -186,6 +186,9 @@ class Acceptor:
         elif old.segment_id in tables.list_segment_ids(self.connection, group_id):
             for row in tables.read_undecided_rows(self.connection, old.segment_id):
                 self.changes.append(RegisterChange(group_id, row.decode_register(), Register(row.key)))
+            # The view has the accepted ones among these rows. An import would add the failed writes.
+            if 0 <= old.installed_epoch < view.complete_epoch and not (old.staged_offsets or old.has_copied_bodies):
+                tables.delete_undecided_rows(self.connection, old.segment_id, includes_live=True)
             self._leave_segments(state, [old.segment_id], old.get_time_s(store_id, store_time_s))
 
     def _leave_segments(self, state: GroupState, segment_ids: Iterable[str], time_s: float) -> None:

@@ -32,14 +32,14 @@ class Locator:
 
     async def read_request(self, key: str, group_id: str) -> StoredRequest | None:
         await self.wait_for_group(key, group_id)
-        await self._wait_for_imports(group_id)
+        await self.wait_for_imports(group_id)
         result = await self._proposer.read_register(group_id, key)
         unfinished_groups = self._context.rows.unfinished_groups
         request_ids = format_request_id(key, group_id), key
         if result.value is None and group_id in map(unfinished_groups.get, request_ids):
             result = await self._proposer.read_register(group_id, key, must_write=True)
         if self._context.pending_imports.is_pending(group_id):  # The replies have told of another history.
-            await self._wait_for_imports(group_id)
+            await self.wait_for_imports(group_id)
             result = await self._proposer.read_register(group_id, key)
         if result.value is None:
             self.check_absence(group_id)
@@ -63,7 +63,7 @@ class Locator:
                 else self._groups.describe_group(view).message
             )
 
-    async def _wait_for_imports(self, group_id: str) -> None:
+    async def wait_for_imports(self, group_id: str) -> None:
         """A row that is not imported yet may be a request that the members lack, or the tombstone of one they have."""
         clock, pending_imports = self._context.clock, self._context.pending_imports
         deadline = clock.now() + RETRY_TIMEOUT_S

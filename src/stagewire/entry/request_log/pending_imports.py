@@ -34,8 +34,6 @@ class PendingImports:
 
     def is_pending(self, group_id: str) -> bool:
         """Return whether a store that can import, including this one, has not finished."""
-        if not self._views.views[group_id].is_closed:
-            return False
         if max(self._deadlines.get(group_id, {}).values(), default=0.0) > self._clock.now():
             return True
         self._deadlines.pop(group_id, None)

@@ -222,6 +222,7 @@ class RequestLog:
             ended_value = self.context.create_value(group_id, value.nonce, content, lifetime_s)
             return msgspec.structs.replace(ended_value, has_bare_id=key == request.request_id)
 
+        await self._locator.wait_for_imports(group_id)
         ballot, request.owned_ballot = request.owned_ballot, None
         owned = (ballot, Value(request.nonce, b"")) if ballot else None
         result = await self._proposer.update_register(group_id, key, add_outcome, owned=owned)

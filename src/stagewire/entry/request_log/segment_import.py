@@ -43,7 +43,7 @@ class SegmentImporter:
         self._running_groups: set[str] = set()
         self._withheld_keys: dict[str, set[str]] = {}  # By segment id.
         self._page_semaphore = asyncio.Semaphore(MAX_CONCURRENT_PAGE_COUNT)
-        self._views.subscribers.append(lambda view: self._check_requested.set() if view.is_closed else None)
+        self._views.subscribers.append(self._handle_view)
 
     def count_withheld_rows(self) -> int:
         return sum(map(len, self._withheld_keys.values()))
@@ -56,6 +56,10 @@ class SegmentImporter:
                     self._running_groups.add(group_id)
                     self._context.actor.spawn_task(self._import_group(group_id))
             await wait_for_event(self._context.clock, self._check_requested, CHECK_INTERVAL_S)
+
+    def _handle_view(self, view: View) -> None:
+        if self._pending_imports.has_local_rows(view.group_id):
+            self._check_requested.set()
 
     async def _import_group(self, group_id: str) -> None:
         delay_s = RETRY_DELAY_S
@@ -74,24 +78,19 @@ class SegmentImporter:
 
     async def _import_all_segments(self, view: View) -> None:
         group_id = view.group_id
-        if not (segments := self._rows.groups[group_id].old_segments):
-            return
-        if view.members and not self._context.groups.has_majority(view):
-            raise QuorumError
-        is_announced = bool(self._pending_imports.list_local_segments(group_id))
-        try:
-            for segment in segments:
-                after_key: str | None = ""
-                while after_key is not None:
-                    if is_announced:
-                        self._announce_import(group_id, RETRY_TIMEOUT_S)
-                    async with self._page_semaphore:
-                        after_key = await self._import_page(view, segment, after_key)
-                self._pending_imports.offered_segments[segment.segment_id] = view.clock_id
-        finally:
-            # After a view change, which the imported group's new members often cause, the next attempt starts at once.
-            if is_announced and self._views.views[group_id] is view:
-                self._announce_import(group_id, 0.0)
+        is_announced = self._context.store.is_writable and bool(self._pending_imports.list_local_segments(group_id))
+        for segment in self._rows.groups[group_id].old_segments:
+            after_key: str | None = ""
+            while after_key is not None:
+                if is_announced:
+                    self._announce_import(group_id, RETRY_TIMEOUT_S)
+                if view.members and not self._context.groups.has_majority(view):
+                    raise QuorumError
+                async with self._page_semaphore:
+                    after_key = await self._import_page(view, segment, after_key)
+            self._pending_imports.offered_segments[segment.segment_id] = view.clock_id
+        if is_announced:
+            self._announce_import(group_id, 0.0)
 
     def _announce_import(self, group_id: str, duration_s: float) -> None:
         timed_views = (self._views.get_timed_view(group_id),)
@@ -163,7 +162,8 @@ class SegmentImporter:
         if self._supersedes(value, register.is_decided, known):
             if not register.is_decided:  # The key's earlier request still has a row, which no running one can replace.
                 return self._withhold_row(segment, register)
-            known = replace(value, expires_at_ms=max(value.expires_at_ms, known.expires_at_ms + 1))
+            expires_at_ms = max(value.expires_at_ms, known.expires_at_ms + 1)
+            known = replace(value, nonce=max(value.nonce, known.nonce), expires_at_ms=expires_at_ms)  # It outranks it.
         await self._proposer.write_decided_value(view, key, known)  # A read does not wait for these copies.
         return _Verdict.HELD
 

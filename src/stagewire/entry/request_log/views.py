@@ -66,11 +66,14 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return None
 
     def continues_history(self, earlier: "View") -> bool:
-        """Return whether this view provably descends from a successor of `earlier`, which has a lower precedence.
+        """Return whether this view is `earlier` or has its writes, given that `earlier` has no higher precedence.
 
-        The views with one `clock_id` form one chain, because proven majorities chose them.
+        The views with one `clock_id` form one chain, because proven majorities chose them. Only format 4 broke that.
         """
-        return self.clock_id == earlier.clock_id or (not earlier.is_closed and earlier.epoch < self.complete_epoch)
+        if self.clock_id != earlier.clock_id:
+            return not earlier.is_closed and earlier.epoch < self.complete_epoch
+        view_ids, distance = (self.view_id, *self.parent_ids), self.epoch - earlier.epoch
+        return not 0 <= distance < len(view_ids) or view_ids[distance] == earlier.view_id
 
 
 class TimedView(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from stagewire.entry.request_log.ids import format_request_id, parse_request_id
 from stagewire.entry.request_log.registers import RowState
+from stagewire.entry.request_log.tables import get_group_id
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.reference import ReferenceOutput
 from stagewire.testing.simulation.client import Response, SimulatedClient
@@ -25,9 +26,8 @@ def read_durable_rows(disk: SimulatedDisk) -> list[DurableRow]:
     if not disk.query_durable_rows("SELECT 1 FROM sqlite_master WHERE name = 'registers'"):
         return []
     query = f"SELECT key, group_id, state, body FROM registers WHERE state != {RowState.ABSENT}"
-    return [
-        DurableRow(format_request_id(key, group_id), *rest) for key, group_id, *rest in disk.query_durable_rows(query)
-    ]
+    rows = disk.query_durable_rows(query)
+    return [DurableRow(format_request_id(key, get_group_id(segment_id)), *rest) for key, segment_id, *rest in rows]
 
 
 def count_durable_copies(disks: Iterable[SimulatedDisk]) -> Counter[str]:
