@@ -1,12 +1,17 @@
 """Groups with two histories, after `forget` of running stores or after restores, and the clocks of groups."""
 
+import asyncio
 import itertools
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log import groups, view_change, views
+from stagewire.entry.request_log.ids import format_request_id
 from stagewire.entry.request_log.registers import RowState
+from tests.support.old_formats import load_disk
 from tests.support.request_log import LogCluster, create_content, generate_keys
 
 
@@ -43,11 +48,11 @@ def reboot_nodes(cluster, nodes, disks=None):
 
 def wait_until_merged(cluster):
     cluster.wait_until_stable()
-    states = lambda: (state for node in cluster.nodes for state in node.log.context.rows.groups.values())  # noqa: E731
-    cluster.wait_until(lambda: not any(state.old_segments for state in states()))
+    group_maps = [node.log.context.rows.groups for node in cluster.nodes]
+    cluster.wait_until(lambda: not any(state.old_segments for each in group_maps for state in each.values()))
 
 
-@pytest.mark.parametrize("view_change_count", [0, 1, 3])
+@pytest.mark.parametrize("view_change_count", [0, pytest.param(20, marks=pytest.mark.extended)])
 def test_both_sides_of_a_forget_keep_their_requests_cancels_and_deletes(view_change_count):
     with LogCluster() as cluster:
         keys = generate_keys(0)
@@ -188,3 +193,42 @@ def test_store_keeps_its_rows_and_its_drain_waits_until_they_are_imported():
             cluster.restart_node(node)
         cluster.drain_node(large)
         assert cluster.nodes[0].read_request(missed).content == create_content()
+
+
+def test_accepted_successor_closes_its_group_if_rebooted_members_complete_it(monkeypatch):
+    async def stop_before_choice(changer, view, vote, *arguments, collect=view_change.ViewChanger._collect_votes):
+        votes = await collect(changer, view, vote, *arguments)
+        if vote.successor is not None and not accepted_views:
+            accepted_views.append(vote.successor)
+            await asyncio.Event().wait()
+        return votes
+
+    accepted_views, learned_views = [], []
+    monkeypatch.setattr(view_change.ViewChanger, "_collect_votes", stop_before_choice)
+    with LogCluster() as cluster:
+        request = cluster.start(2).nodes[0].create_request("key")
+        observer = cluster.start_node()
+        observer.log.context.views.subscribers.append(learned_views.append)
+        cluster.wait_until(lambda: accepted_views)
+        reboot_nodes(cluster, cluster.nodes[:2])
+        cluster.wait_until_stable()
+        (successor,) = (view for view in learned_views if view.epoch == 1)
+        assert successor.is_closed and successor.members == accepted_views[0].members
+        assert read_statuses(observer, request) == ["running"]
+        assert observer.get_view(request).doubt_until_s == 0  # Its members have installed the staged rows.
+
+
+@pytest.mark.parametrize("first_indexes", [(0, 1), (2, 3), (0, 1, 2, 3)])
+def test_forked_stores_of_format_4_open_with_all_their_requests(first_indexes):
+    scripts = (Path(__file__).parent / "request_log_v4.sql").read_text().split("-- store\n")[1:]
+    keys = itertools.islice(generate_keys(0), 9)
+    requests = [SimpleNamespace(request_id=format_request_id(key, "e743017c78")) for key in keys]
+    with LogCluster() as cluster:
+        for indexes in (first_indexes, sorted({0, 1, 2, 3}.difference(first_indexes))):
+            for index in indexes:
+                cluster.start_node(load_disk(cluster.world, scripts[index]), host=f"entry-{index}")
+            wait_until_merged(cluster)
+        for node in cluster.nodes:
+            assert read_statuses(node, *requests) == ["running", "completed", "erased"] * 3
+            assert node.disk.query_durable_rows("PRAGMA user_version") == [(5,)]
+            assert node.run(node.log.read_request("id-without-a-group")) is None  # No import of older formats waits.

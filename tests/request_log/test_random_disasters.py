@@ -19,21 +19,10 @@ from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.request_log import LogCluster, create_content, generate_keys
 
-RETENTION_S = 150.0
 FAULT_DURATION_S = 70.0
 FAULTS = (
-    "split",
-    "split",
-    "heal",
-    "stop",
-    "reboot",
-    "start",
-    "start",
-    "join",
-    "restore",
-    "destroy",
-    "forget",
-    "forget",
+    *("split", "split", "heal", "stop", "reboot", "start", "start", "join", "drain", "fill_disk", "fail_fsync"),
+    *("restore", "restore", "destroy", "forget", "forget", "forget"),
 )
 
 
@@ -58,8 +47,8 @@ class DisasterHistory:
             await self.decide_request(log, request, "completed")
 
     async def decide_request(self, log, request, status):
-        self.erasable_times.setdefault(request.nonce, self.world.now + RETENTION_S)
-        decided = await log.decide_request(request, create_content(status), RETENTION_S)
+        self.erasable_times.setdefault(request.nonce, self.world.now + self.cluster.retention_s)
+        decided = await log.decide_request(request, create_content(status), self.cluster.retention_s)
         if decided and decided.status == "decided":
             self.facts |= {(request.nonce, "ended"), (request.nonce, decided.content.outcome.status)}
         return decided
@@ -92,7 +81,16 @@ class DisasterHistory:
                 facts.update((register.value.nonce, name) for name in names)
         return facts
 
+    async def drain_node(self, node):
+        node.log.begin_drain()
+        for _ in range(100):
+            if await node.log.describe_handover() is None:
+                break
+            await asyncio.sleep(0.1)
+        node.process.kill()
+
     def start_node(self, node, disk=None):
+        node.disk.is_full, node.disk.failing_fsync_count = False, 0
         self.machines[node.host] = self.cluster.restart_node(node, disk)
 
     def inject_fault(self, fault):
@@ -122,6 +120,12 @@ class DisasterHistory:
                         node, random.choice(backups).create_snapshot() if backups else SimulatedDisk(self.world)
                     )
                 self.facts &= self.list_held_facts()
+            case "drain" if (node := subset[0]).is_started and node.process.is_alive:
+                node.process.spawn(self.drain_node(node))
+            case "fill_disk":
+                subset[0].disk.is_full = True
+            case "fail_fsync":
+                subset[0].disk.failing_fsync_count = random.randint(1, 3)
             case "forget" if (node := subset[0]).is_started and node.process.is_alive:
                 for other in nodes:
                     node.process.spawn(self.ignore_refusal(node.log.forget_store, other.address))
@@ -148,6 +152,9 @@ class DisasterHistory:
     def repair_cluster(self):
         """Start every machine, and forget only the stores that no longer exist."""
         self.inject_fault("heal")
+        for node in self.machines.values():
+            node.disk.is_full, node.disk.failing_fsync_count = False, 0
+        self.world.run_for(11)  # Drains end.
         self.inject_fault("start")
         self.world.run_for(12)
         node = self.cluster.nodes[0]
@@ -176,13 +183,29 @@ class DisasterHistory:
             if (nonce, "cancelled") in self.facts:
                 assert request.content.outcome.status == "cancelled", f"{request_id} lost its cancel"
 
+    async def cancel_request(self, log, request_id):
+        if (request := await log.read_request(request_id)) and request.status == "running":
+            await log.decide_request(request, create_content("cancelled"), 1.0)
+
+    def check_erasure(self):
+        """No answer outlasts its retention on any disk, whichever clock it came from."""
+        for request_id in self.request_ids.values():
+            node = self.cluster.nodes[0]
+            node.run(self.ignore_refusal(self.cancel_request, node.log, request_id))
+        self.world.run_for(self.cluster.retention_s + 25)
+        query = f"SELECT key FROM registers WHERE state = {RowState.DECIDED}"
+        assert not [row for node in self.cluster.nodes for row in node.disk.query_durable_rows(query)]
+        assert not any(
+            state.old_segments for node in self.cluster.nodes for state in node.log.context.rows.groups.values()
+        )
+
 
 def run_history(seed, monkeypatch):
     if seed % 2:
         for name, duration_s in {"MAX_VIEW_AGE_S": 12.0, "TOMBSTONE_MARGIN_S": 5.0, "SHRINK_DELAY_S": 6.0}.items():
             monkeypatch.setattr(view_change, name, duration_s)
         monkeypatch.setattr(views, "MIN_BUCKET_S", 4.0)
-    with LogCluster(seed, RETENTION_S) as cluster:
+    with LogCluster(seed, retention_s=150.0 if seed % 4 == 3 else 15.0 if seed % 2 else 60.0) as cluster:
         random = cluster.world.create_random()
         delay_s = random.choice((0.0, 0.02, 0.15))
         cluster.network.add_conditions(LinkConditions(delay_s=delay_s, jitter_s=delay_s / 2))
@@ -190,6 +213,7 @@ def run_history(seed, monkeypatch):
         history.run_faults()
         history.repair_cluster()
         history.check_requests()
+        history.check_erasure()
 
 
 @pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.extended) for seed in range(1, 60))])
