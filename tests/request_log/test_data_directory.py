@@ -92,8 +92,11 @@ async def test_damaged_page_of_a_running_store_resets_its_database(tmp_path):
         store_id, incarnation = store.store_id, store.incarnation
         with pytest.raises(DiskError):
             await store.run_transaction(lambda connection: tables.verify_rows(connection, 0))
-        assert store.incarnation != incarnation and not store.is_writable
+        assert not store.is_writable
+        with pytest.raises(DiskError):  # Until the damage is confirmed, and then repaired.
+            await store.run_transaction(lambda connection: None)
         await store.probe_disk()
+        assert store.incarnation != incarnation
         assert await store.run_transaction(lambda connection: tables.verify_rows(connection, 0)) == 0
     assert (await read_identity(path.parent))[0] == store_id
     assert len(list(path.parent.glob("*.damaged-*"))) == 1

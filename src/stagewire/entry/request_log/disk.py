@@ -7,12 +7,12 @@ import os
 import queue
 import sqlite3
 import threading
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
+from stagewire.entry.request_log import damaged_files
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, SizeLimiter
 from stagewire.entry.request_log.marker import MarkerFile
 from stagewire.entry.request_log.wal import WriteAheadLog, check_wal_continuity
@@ -25,6 +25,7 @@ MAX_QUEUE_LENGTH = 16384
 COPY_STEP_PAGE_COUNT = 256  # A transaction waits for at most one step of a backup.
 # Each batch size is a statement of its own, and a cached statement keeps a copy of the last rows that it wrote.
 CACHED_STATEMENT_COUNT = 16
+READ_CHUNK_BYTES = 2**20
 
 T = TypeVar("T")
 
@@ -34,7 +35,11 @@ class DiskError(Exception):
 
 
 class CorruptionError(DiskError):
-    """SQLite found its file inconsistent."""
+    """SQLite found its file inconsistent, or a read failed with EIO, which SQLite reports with the same code."""
+
+
+class ReadError(DiskError):
+    """`Disk.read_files` failed, so an earlier `CorruptionError` proves no damage."""
 
 
 class DirectoryInUseError(UsageError):
@@ -57,8 +62,16 @@ class Disk(Protocol):
     async def truncate_wal(self) -> None:
         """Move all earlier transactions into the database file, and empty the write-ahead log."""
 
+    async def read_files(self) -> None:
+        """Read every byte of the database and its write-ahead log, without SQLite. Raise `ReadError` on a failure."""
+
     async def reset_database(self) -> None:
         """Set the damaged database aside, after all earlier transactions, and continue with an empty one."""
+
+    async def list_damaged_files(self) -> list[str]:
+        """Return the names of the files that `reset_database` has set aside, also in earlier runs."""
+
+    async def erase_damaged_files(self, names: Sequence[str]) -> None: ...
 
     def read_marker(self) -> bytes:
         """Return the last argument of `write_marker` on this machine, or nothing after a reboot."""
@@ -78,6 +91,7 @@ class Transaction(NamedTuple):
 
 class _Database(NamedTuple):
     connection: sqlite3.Connection
+    descriptor: int
     wal: WriteAheadLog
     size_limiter: SizeLimiter
     resources: ExitStack
@@ -89,11 +103,11 @@ class SqliteDisk:
     def __init__(self, data_directory: Path, directory_descriptor: int, resources: ExitStack) -> None:
         self._path = data_directory / DATABASE_NAME
         self._directory_descriptor = directory_descriptor
-        self._database: _Database | None = None  # None while the file is too damaged to open.
+        self._database: _Database | None = None  # None while the file is damaged or unreadable.
         try:
             self._open_database()
-        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # An error message may quote a damaged schema.
-            if isinstance(error, sqlite3.OperationalError) and error.sqlite_errorcode != sqlite3.SQLITE_ERROR:
+        except Exception as error:
+            if not _may_be_damaged(error):
                 raise
         marker_file = resources.enter_context(closing(MarkerFile(directory_descriptor)))
         self.read_marker, self.write_marker = marker_file.read_marker, marker_file.write_marker
@@ -121,6 +135,16 @@ class SqliteDisk:
 
     async def reset_database(self) -> None:
         await self.run_transaction(mark_reset, durable=False)
+
+    async def read_files(self) -> None:
+        await self.run_transaction(mark_read, durable=False)
+
+    async def list_damaged_files(self) -> list[str]:
+        return await _run_in_thread(damaged_files.list_names, self._path)
+
+    async def erase_damaged_files(self, names: Sequence[str]) -> None:
+        for name in names:
+            await _run_in_thread(damaged_files.erase_file, self._path.with_name(name))
 
     async def copy_database(self, target_path: Path) -> None:
         """Fill the empty file at `target_path`, without an fsync. Transactions continue, and the copy includes them."""
@@ -157,7 +181,7 @@ class SqliteDisk:
             self._queue.put(None)
         await asyncio.to_thread(self._thread.join)
 
-    def _open_database(self) -> None:
+    def _open_database(self) -> _Database:
         with ExitStack() as resources:
             # It is closed last, because closing any descriptor of the file releases SQLite's lock.
             descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
@@ -179,7 +203,8 @@ class SqliteDisk:
                 "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
             )
             wal, size_limiter = WriteAheadLog(connection, descriptor, wal_path), SizeLimiter(connection, self._path)
-            self._database = _Database(connection, wal, size_limiter, resources.pop_all())
+            self._database = _Database(connection, descriptor, wal, size_limiter, resources.pop_all())
+            return self._database
 
     def _close_database(self) -> None:
         database, self._database = self._database, None
@@ -191,11 +216,22 @@ class SqliteDisk:
         if self._is_copying:  # SQLite would close the file after the copy, and then delete the new write-ahead log.
             raise DiskError("a backup is in progress")
         self._close_database()
-        damaged_path = f"{self._path}.damaged-{time.time_ns()}"
-        for suffix in ("-wal", ""):
-            with suppress(FileNotFoundError):
-                os.rename(f"{self._path}{suffix}", damaged_path + suffix)
+        damaged_files.rename_database(self._path)
         self._open_database()
+
+    def _read_files(self) -> None:
+        try:
+            with ExitStack() as files:
+                # Closing another descriptor of an open database would release SQLite's lock.
+                database = self._database
+                descriptors = [database.descriptor if database else files.enter_context(self._path.open("rb")).fileno()]
+                with suppress(FileNotFoundError):
+                    descriptors.append(files.enter_context(open(f"{self._path}-wal", "rb")).fileno())
+                for descriptor in descriptors:
+                    for offset in range(0, os.fstat(descriptor).st_size, READ_CHUNK_BYTES):
+                        os.pread(descriptor, READ_CHUNK_BYTES, offset)
+        except OSError as error:
+            raise ReadError(f"cannot read {self._path}: {error.strerror}") from error
 
     def _process_queue(self) -> None:
         with self._resources:
@@ -237,8 +273,10 @@ class SqliteDisk:
             if group[0].function is mark_reset:
                 self._replace_database()
                 return [None] * len(group)
-            if database is None:
-                raise CorruptionError(f"{self._path} is not a valid database")
+            if group[0].function is mark_read:
+                self._read_files()
+                return [None] * len(group)
+            database = database or self._open_database()
             if uses_reserve:
                 database.size_limiter.release_reserve(group[0].reserve_fraction)
             else:
@@ -246,7 +284,8 @@ class SqliteDisk:
             return _commit_group(database, group)
         except Exception as error:
             if database is None:
-                return [convert_error(error) for _ in group]
+                is_damaged = _may_be_damaged(error)
+                return [CorruptionError(str(error)) if is_damaged else convert_error(error) for _ in group]
             with suppress(sqlite3.Error):
                 database.connection.rollback()
             if len(group) > 1:
@@ -258,6 +297,19 @@ class SqliteDisk:
                     _truncate_wal(database)
                 return results
             return [convert_error(error)]
+
+
+def _may_be_damaged(open_error: Exception) -> bool:
+    if isinstance(open_error, sqlite3.OperationalError):
+        return open_error.sqlite_errorcode == sqlite3.SQLITE_ERROR
+    return isinstance(open_error, sqlite3.DatabaseError | UnicodeDecodeError)  # A message may quote a damaged schema.
+
+
+async def _run_in_thread(function: Callable[[Path], T], path: Path) -> T:
+    try:
+        return await asyncio.to_thread(function, path)
+    except OSError as error:
+        raise DiskError(str(error)) from error
 
 
 def _truncate_wal(database: _Database) -> None:
@@ -294,9 +346,13 @@ def mark_reset(connection: sqlite3.Connection) -> None:
     """Stands for `Disk.reset_database` in a queue of transactions."""
 
 
+def mark_read(connection: sqlite3.Connection) -> None:
+    """Stands for `Disk.read_files` in a queue of transactions."""
+
+
 def _get_mark(transaction: Transaction) -> object:
     """What a mark stands for cannot run inside a transaction."""
-    return transaction.function if transaction.function in (mark_truncation, mark_reset) else None
+    return transaction.function if transaction.function in (mark_truncation, mark_reset, mark_read) else None
 
 
 def convert_error(error: Exception) -> Exception:

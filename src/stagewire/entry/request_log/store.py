@@ -1,8 +1,9 @@
 """One data directory: its identity, its incarnation, its clock, and the state of its disk."""
 
 import asyncio
+import enum
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -10,13 +11,14 @@ from typing import TypeVar
 import msgspec
 
 from stagewire.entry.request_log import log_schema, tables
-from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
+from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError, ReadError
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
-from stagewire.entry.request_log.disk_timeout import DiskWatchdog
+from stagewire.entry.request_log.disk_timeout import CHECK_INTERVAL_S, DISK_TIMEOUT_S, DiskWatchdog
 from stagewire.entry.request_log.interface import StoreId
 from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
 
+DAMAGE_CONFIRMATION_COUNT = 3
 REPAIR_BACKOFF_FACTOR = 10
 STATE_KEY = "store_state"
 STORE_ID_KEYS = ("store_id", "store_id_copy")
@@ -34,6 +36,13 @@ class StoreState(msgspec.Struct, frozen=True, array_like=True):
     offset_s: float = 0.0  # Store time minus the monotonic time of the boot in which it was saved.
 
 
+class _Condition(enum.Enum):
+    INTACT = enum.auto()
+    SUSPECTED = enum.auto()  # SQLite has reported damage. No transaction runs until it is confirmed or not.
+    UNREADABLE = enum.auto()  # A read error explains that report. The store is unwritable, but still erases and votes.
+    DAMAGED = enum.auto()  # No transaction runs until the repair.
+
+
 class Store:
     """It keeps its incarnation only as long as it provably has everything that it has acknowledged."""
 
@@ -46,30 +55,55 @@ class Store:
         self.damaged_row_count = 0
         self.handle_status_change: Callable[[], None] = lambda: None
         self.damage_detected = asyncio.Event()
+        self.database_reset = asyncio.Event()
+        self.reset_time_s = 0.0  # Store time of this process's last reset.
+        self.has_old_data = False  # The database was migrated from formats 1 to 3, and has not been reset since.
         self.watchdog = DiskWatchdog(disk)
         self._disk = disk
         self._environment = environment
         self._offset_s = 0.0
         self._transaction_number = 0
         self._marked_number = 0
-        self._damaged_row_ids: set[int] | None = None  # Not None from the detection of any damage until its repair.
+        self._condition = _Condition.INTACT
+        self._damaged_row_ids: set[int] = set()
         self._repair_at = 0.0
         self._may_have_dropped_pages = True  # See `probe_disk`.
         self._initial_metadata: dict[str, bytes | None] = {}
+
+    @property
+    def _is_blocked(self) -> bool:
+        return self._condition in (_Condition.SUSPECTED, _Condition.DAMAGED)
 
     def get_time_s(self) -> float:
         """Return the store time. It follows the monotonic clock, and stands still while the machine is off."""
         return self._environment.clock.now() + self._offset_s
 
     async def open(self) -> None:
-        try:
+        deadline = self._environment.clock.now() + DISK_TIMEOUT_S
+        while True:
             try:
-                await self._load_store()
-            except CorruptionError:
-                await self._reset_database()
-                await self._load_store()
-        except DiskError as error:
-            raise UsageError(f"cannot open the request log: {error}") from error
+                try:
+                    return await self._confirm_damage(self._load_store)
+                except CorruptionError:
+                    await self._reset_database()
+                    return await self._load_store()
+            except DiskError as error:
+                if not isinstance(error, ReadError) or self._environment.clock.now() > deadline:
+                    raise UsageError(f"cannot open the request log: {error}") from error
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
+    async def _confirm_damage(self, operation: Callable[[], Awaitable[None]]) -> None:
+        """Run `operation`. Raise `CorruptionError` only if it keeps failing although every byte can be read.
+
+        Damage fails every attempt. A read error also fails `read_files`, or has ended and lets an attempt succeed.
+        """
+        for _ in range(DAMAGE_CONFIRMATION_COUNT):
+            try:
+                return await operation()
+            except CorruptionError as error:
+                last_error = error
+                await self._disk.read_files()
+        raise last_error
 
     async def _load_store(self) -> None:
         version = await self._run_unchecked(log_schema.read_version)
@@ -77,6 +111,7 @@ class Store:
             await self._migrate_schema(version)
         await self._run_unchecked(log_schema.check_columns)
         self._initial_metadata = await self._run_unchecked(log_schema.read_metadata)
+        self.has_old_data = "previous_version" in self._initial_metadata
         store_id = next(filter(None, [self.pop_metadata(key, str) for key in STORE_ID_KEYS]), None)
         self.store_id = store_id or f"{self._environment.random.getrandbits(64):016x}"
         self.first_address = self.pop_metadata("first_address", str)
@@ -98,7 +133,9 @@ class Store:
             await self._disk.run_transaction(migrate, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
 
     async def _reset_database(self) -> None:
+        self.has_old_data, self.reset_time_s = False, self.get_time_s() if self.store_id else 0.0
         await self._disk.reset_database()
+        self.database_reset.set()
         self._environment.log.write_event("request_log_database_reset")
 
     def _renew_incarnation(self) -> None:
@@ -112,34 +149,52 @@ class Store:
         recovery would stop at them and ignore every later commit. The write-ahead log is therefore emptied first.
         """
         with suppress(DiskError):
-            if self._damaged_row_ids is not None:
-                await self._repair_database(sorted(self._damaged_row_ids))
+            if self._condition is not _Condition.INTACT:
+                await self._recover_database()
             await self.truncate_wal()
             for probe in (bytes(WRITE_PROBE_BYTES), b""):
                 values = _encode_values({"probe": probe, **dict.fromkeys(STORE_ID_KEYS, self.store_id)})
                 await self._run_checked(partial(log_schema.write_metadata, values=values), 0.0)
-            self.is_writable = self._damaged_row_ids is None
+            self.is_writable = self._condition is _Condition.INTACT
             self.handle_status_change()
 
-    async def _repair_database(self, row_ids: list[int]) -> None:
+    async def _recover_database(self) -> None:
         """It reads the whole log, so it has no timeout, and after a failure it leaves the disk alone for a while."""
         clock = self._environment.clock
         if self.watchdog.is_hung or (started_at := clock.now()) < self._repair_at:
-            raise DiskError("the database is damaged")
+            raise DiskError("the database is damaged or unreadable")
         try:
-            repair = partial(tables.repair_tables, damaged_row_ids=row_ids)
-            if await self._disk.run_transaction(log_schema.read_version, durable=False):
-                await self._disk.run_transaction(repair, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
-            else:  # An earlier repair reset the database, and then failed.
-                await self._migrate_schema(0)
-        except CorruptionError:
-            await self._reset_database()
-            await self._migrate_schema(0)
+            if self._condition is not _Condition.DAMAGED:
+                await self._check_database()
+            if self._condition is _Condition.DAMAGED:
+                try:
+                    await self._confirm_damage(self._repair_database)
+                except CorruptionError:
+                    await self._reset_database()
+                    await self._migrate_schema(0)
         except DiskError:
             self._repair_at = clock.now() + REPAIR_BACKOFF_FACTOR * (clock.now() - started_at)
             raise
-        self.damaged_row_count += len(row_ids)
-        self._damaged_row_ids = None
+        self.damaged_row_count += len(self._damaged_row_ids)
+        self._condition, self._damaged_row_ids = _Condition.INTACT, set()
+
+    async def _check_database(self) -> None:
+        try:
+            await self._confirm_damage(partial(self._disk.run_transaction, _check_integrity, durable=False))
+        except CorruptionError as error:
+            self._record_damage(error)
+        except DiskError as error:
+            if self._condition is _Condition.SUSPECTED:
+                self._environment.log.write_event("request_log_read_failed", error=str(error))
+                self._condition = _Condition.UNREADABLE
+            raise
+
+    async def _repair_database(self) -> None:
+        repair = partial(tables.repair_tables, damaged_row_ids=sorted(self._damaged_row_ids))
+        if await self._disk.run_transaction(log_schema.read_version, durable=False):
+            await self._disk.run_transaction(repair, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
+        else:  # An earlier repair reset the database, and then failed.
+            await self._migrate_schema(0)
 
     async def truncate_wal(self) -> None:
         self.has_erased_content = False
@@ -174,7 +229,7 @@ class Store:
 
     async def prepare_transaction(self) -> None:
         """After a disk error, a transaction can write only once this has succeeded. See `probe_disk`."""
-        if self._may_have_dropped_pages and self._damaged_row_ids is None:
+        if self._may_have_dropped_pages and not self._is_blocked:
             with suppress(DiskError):
                 await self.truncate_wal()
 
@@ -187,8 +242,8 @@ class Store:
         return await self._run_checked(function, reserve_fraction)
 
     async def _run_checked(self, function: Callable[[sqlite3.Connection], T], reserve_fraction: float) -> T:
-        if self._damaged_row_ids is not None:
-            raise DiskError("the database is damaged")
+        if self._is_blocked:
+            raise DiskError("the database is damaged or unreadable")
         self._transaction_number += 1
         state = StoreState(self.incarnation, self._transaction_number, self.get_time_s(), self._offset_s)
         may_write = not self._may_have_dropped_pages
@@ -223,14 +278,26 @@ class Store:
             self._environment.log.write_event("request_log_write_failed", error=str(error))
         self.is_writable = False
         self._may_have_dropped_pages = True
-        if isinstance(error, CorruptionError) and self.store_id:
-            if self._damaged_row_ids is None:
-                self._environment.log.write_event("request_log_damaged", error=str(error))
-                self._damaged_row_ids = set()
-                self._renew_incarnation()
-                self.damage_detected.set()
-            self._damaged_row_ids.update(error.row_ids if isinstance(error, tables.DamagedRowError) else ())
+        if isinstance(error, tables.DamagedRowError):  # The row was read, so its checksum is proof.
+            self._damaged_row_ids.update(error.row_ids)
+            self._record_damage(error)
+        elif isinstance(error, CorruptionError) and self.store_id and self._condition is _Condition.INTACT:
+            self._condition = _Condition.SUSPECTED
+            self.damage_detected.set()
         self.handle_status_change()
+
+    def _record_damage(self, error: CorruptionError) -> None:
+        if self._condition is not _Condition.DAMAGED:
+            self._environment.log.write_event("request_log_damaged", error=str(error))
+            self._condition = _Condition.DAMAGED
+            self._renew_incarnation()
+            self.damage_detected.set()
+            self.handle_status_change()
+
+
+def _check_integrity(connection: sqlite3.Connection) -> None:
+    if (problem := connection.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+        raise sqlite3.DatabaseError(problem)
 
 
 def _encode_values(values: dict[str, object]) -> dict[str, bytes]:

@@ -2,13 +2,15 @@
 
 import asyncio
 import sqlite3
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
 from typing import Any, TypeVar
 
 from stagewire.entry.request_log.disk import (
+    CorruptionError,
     Disk,
     DiskError,
+    ReadError,
     Transaction,
     convert_error,
     decode_text,
@@ -39,7 +41,9 @@ class SimulatedDisk:
         self.fsync_latency_s = 0.002
         self.transaction_time_s = 0.0  # The disk thread's time for each transaction, also for one that only reads.
         self.is_hung = False  # While true, no fsync ends.
-        self.is_unreadable = False  # While true, every transaction fails.
+        self.is_unreadable = False  # While true, every read fails with EIO, which SQLite reports as damage.
+        self.failing_read_count = 0  # This many of the next transactions and `read_files` calls fail in that way.
+        self.damaged_images: dict[str, bytes] = {}  # What each reset has set aside, by file name.
         self.marker = b""  # In the memory of the machine that has the disk, so a reboot clears it.
         self.last_process: SimulatedProcess | None = None  # Since that machine's boot.
         self.image = self.durable_image = image  # Serialized SQLite databases.
@@ -123,9 +127,24 @@ class _OpenDisk:
         await self.run_transaction(mark_truncation, durable=True)
 
     async def reset_database(self) -> None:
-        await self.run_transaction(lambda connection: None, durable=False)
+        with suppress(CorruptionError):  # A rename reads no page.
+            await self.run_transaction(lambda connection: None, durable=False)
+        self._disk.damaged_images[f"damaged-{self._loop.time()}"] = self._disk.image
         self._disk.image = self._disk.durable_image = b""
         self.connection = _load_image(b"")
+
+    async def read_files(self) -> None:
+        try:
+            await self.run_transaction(lambda connection: None, durable=False)
+        except CorruptionError as error:
+            raise ReadError("Input/output error") from error
+
+    async def list_damaged_files(self) -> list[str]:
+        return list(self._disk.damaged_images)
+
+    async def erase_damaged_files(self, names: Sequence[str]) -> None:
+        for name in names:
+            del self._disk.damaged_images[name]
 
     def read_marker(self) -> bytes:
         return self._disk.marker
@@ -134,7 +153,8 @@ class _OpenDisk:
         self._disk.marker = marker
 
     async def close(self) -> None:
-        await self.run_transaction(lambda connection: None, durable=False)
+        with suppress(CorruptionError):
+            await self.run_transaction(lambda connection: None, durable=False)
         self._is_closed = True
 
     def _write_group(self) -> None:
@@ -175,8 +195,9 @@ class _OpenDisk:
 
     def _run_transaction(self, transaction: Transaction) -> Any:
         connection, change_count = self.connection, self.connection.total_changes
-        if self._disk.is_unreadable:
-            return DiskError("disk I/O error")
+        if self._disk.is_unreadable or self._disk.failing_read_count:
+            self._disk.failing_read_count = max(self._disk.failing_read_count - 1, 0)
+            return CorruptionError("database disk image is malformed")
         try:
             if self._disk.reserve_page_count:
                 reserve_count = int(transaction.reserve_fraction * self._disk.reserve_page_count)
