@@ -55,6 +55,10 @@ _STORE_REMEDIES: dict[StoreProblem, tuple[str, str]] = {
         "still copying stored requests, which have fewer copies meanwhile",
         "Wait, and stop no entry node until this ends.",
     ),
+    "damaged_file": (
+        "keeping a damaged request log, `requests.sqlite3.damaged-N`, which may contain deleted requests",
+        "Check the disk. The node erases the file once every group has all its members and none may have lost requests.",
+    ),
 }
 
 

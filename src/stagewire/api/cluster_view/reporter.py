@@ -252,7 +252,9 @@ class ClusterReporter(Collector):
         statistics = self._context.get_statistics()
         if statistics.get("request_log_writable") == 0:
             return "unwritable"
-        return "backlog" if statistics.get("request_log_has_backlog") else None
+        if statistics.get("request_log_has_backlog"):
+            return "backlog"
+        return "damaged_file" if statistics.get("request_log_damaged_files") else None
 
     def _record_pipeline_count(self, count: int) -> None:
         expected = self._expected_counts[STAGE_ROLE]

@@ -17,7 +17,7 @@ from stagewire.placement.advertisement import Advertisement
 from stagewire.transport.interface import NodeId
 
 Severity = Literal["critical", "warning", "notice"]
-StoreProblem = Literal["unwritable", "backlog"]
+StoreProblem = Literal["unwritable", "backlog", "damaged_file"]
 SEVERITIES: tuple[Severity, ...] = ("critical", "warning", "notice")
 
 

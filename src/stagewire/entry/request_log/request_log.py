@@ -10,6 +10,7 @@ import msgspec
 
 from stagewire.actor import ActorAddress, ActorSystem, Message
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.damage_cleanup import DamagedFileCleaner
 from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.disk import Disk, DiskError
 from stagewire.entry.request_log.duplicates import DuplicateFinder
@@ -95,6 +96,7 @@ class RequestLog:
         self._locator = Locator(context, self._proposer)
         self._importer = Importer(context, self._locator, self._proposer)
         self._maintenance = Maintenance(context, self._actor.transfer)
+        self._file_cleaner = DamagedFileCleaner(context, self._locator, disk)
         self.duplicate_finder = DuplicateFinder(context, self._locator)
         self.subscribe(self.duplicate_finder.handle_row_change)
         self._has_joined = False
@@ -124,6 +126,7 @@ class RequestLog:
         self.stores.start()
         self._actor.started.set()
         self._maintenance.start()
+        self._actor.spawn_task(self._file_cleaner.monitor_files())
         self._actor.spawn_task(self._actor.view_changer.monitor_groups())
 
     def subscribe(self, callback: Callable[[RowChange], None]) -> None:
@@ -351,6 +354,7 @@ class RequestLog:
         transfer, store = self._actor.transfer, self.context.store
         return {
             "request_copies_fetched_total": transfer.fetched_row_count,
+            "request_log_damaged_files": self._file_cleaner.file_count,
             "request_log_groups": len(self._views.active_views),
             "request_log_has_backlog": float(transfer.fetching_count > 0),
             "request_log_rows_damaged_total": store.damaged_row_count,
