@@ -57,7 +57,7 @@ _STORE_REMEDIES: dict[StoreProblem, tuple[str, str]] = {
     ),
     "damaged_file": (
         "keeping a damaged request log, `requests.sqlite3.damaged-N`, which may contain deleted requests",
-        "Check the disk. The node erases the file once every group has all its members and none may have lost requests.",
+        "Check the disk. The node erases the file once every group is complete and none may have lost requests.",
     ),
 }
 

@@ -22,7 +22,7 @@ def list_names(database_path: Path) -> list[str]:
 
 
 def erase_file(path: Path) -> None:
-    """Overwrite the file with zeroes, as far as the disk allows, and delete it. An operator's link keeps its content."""
+    """Overwrite the file with zeroes, as far as the disk allows, and delete it. A hard link keeps its content."""
     with suppress(OSError), open(os.open(path, os.O_WRONLY | os.O_NOFOLLOW), "wb") as file:
         if (status := os.fstat(file.fileno())).st_nlink == 1:
             for offset in range(0, status.st_size, WRITE_CHUNK_BYTES):

@@ -26,9 +26,11 @@ class GroupChooser:
         self._ballot_counter = 0
 
     def is_quorum(self, store_ids: set[StoreId]) -> bool:
-        required_stores = self._roster.required_stores
-        is_majority = 2 * len(required_stores & store_ids) > len(required_stores)
-        return is_majority and self._roster.is_conclusive(required_stores - store_ids)
+        """A store that had left the old cluster does not know what the active ones did since."""
+        roster = self._roster
+        voter_sets = filter(None, (roster.required_stores, roster.active_stores))
+        is_majority = all(2 * len(voters & store_ids) > len(voters) for voters in voter_sets)
+        return bool(store_ids) and is_majority and roster.is_conclusive(roster.required_stores - store_ids)
 
     async def choose_groups(self) -> None:
         """Run one round. Raise `UnavailableError` if too few stores answer."""

@@ -9,17 +9,25 @@ from functools import partial
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.records import load_record
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.ids import get_shard
-from stagewire.entry.request_log.interface import OLD_REQUESTS_GROUP_ID, BlockedGroup, StoreId
+from stagewire.entry.request_log.interface import OLD_REQUESTS_GROUP_ID, BlockedGroup, Content, StoreId
 from stagewire.entry.request_log.locator import GROUP_TIMEOUT_S, POLL_INTERVAL_S, Locator
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Announcement
 from stagewire.entry.request_log.migration import old_rows
 from stagewire.entry.request_log.migration.group_choice import GroupChooser
-from stagewire.entry.request_log.migration.merge import EXPIRED_REQUEST, MergedRequest, merge_copies
+from stagewire.entry.request_log.migration.merge import (
+    EXPIRED_REQUEST,
+    Evidence,
+    MergedRequest,
+    list_outcomes,
+    merge_copies,
+)
+from stagewire.entry.request_log.migration.old_rows import OldCopy
 from stagewire.entry.request_log.migration.old_stores import OldStores
-from stagewire.entry.request_log.old_roster import RosterState
+from stagewire.entry.request_log.old_roster import RETIRED, RosterState, list_stores
 from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
 from stagewire.entry.request_log.registers import Value
 from stagewire.entry.request_log.views import Member
@@ -37,21 +45,32 @@ class Importer:
         self._proposer = proposer
         self._old_stores = OldStores(context)
         self._chooser = GroupChooser(context, locator, self._old_stores)
-        self._has_old_data = False
+        self._has_rows = False  # Or it cannot tell yet.
         self._is_saving = False
 
     async def start(self) -> None:
         """Call it before the store answers its peers."""
         self._roster.merge_state(self._store.pop_metadata(ROSTER_KEY, RosterState))
         self._roster.handle_change = self._start_saving
-        self._has_old_data = self._store.pop_metadata("previous_version", int) > 0
-        if self._has_old_data:
-            self._roster.merge_state(await self._old_stores.open_old_data())
+        if self._store.has_old_data:
+            await self._old_stores.open_old_data()
+            self._has_rows = True
+            if self._store.store_id in self._roster.state.excluded_stores:
+                with suppress(DiskError):
+                    self._has_rows = await self._store.run_transaction(old_rows.has_rows)
+        self._roster.handle_change = self._handle_roster_change
+        self._update_own_state()
+        if self._has_rows:
             self._context.actor.spawn_task(self._import_local_rows())
 
     def get_group_id(self, key: str) -> str | None:
-        """Return the only group that can have an old request with the id `key`."""
-        return views[get_shard(key)].group_id if (views := self._roster.state.views) else None
+        """Return the group that imports the old request with the id `key`."""
+        if not (views := self._roster.state.views):
+            return None
+        group_id, table = views[shard := get_shard(key)].group_id, self._context.views
+        if group_id in table.active_views:
+            return group_id
+        return next((view.group_id for view in table.list_shard_views(shard)), group_id)  # It retired after the import.
 
     async def import_request(self, key: str, *, may_use_reserve: bool = True) -> str | None:
         """Move the old request with the id `key`, if any, into its register. Otherwise return why it may still exist.
@@ -61,30 +80,33 @@ class Importer:
         roster = self._roster
         if not roster.pending_stores:
             return None
-        finished_stores = roster.state.finished_stores
+        state = roster.state
         replies = await self._old_stores.read_copies(key, sorted(roster.pending_stores))
         copies = {store_id: reply[0] for store_id, reply in replies.items() if reply}
         silent_stores = roster.pending_stores - replies.keys()
         if not copies:
             return self._describe_missing_stores(silent_stores) if silent_stores else None
         damaged_stores = {store_id for store_id, copy in copies.items() if copy.output is None}
-        lacking_stores = finished_stores | (replies.keys() - copies.keys())
-        merged = None
-        if len(damaged_stores) == len(copies):
-            # A damaged row cannot tell when it expires, but its request ended before the upgrade or never will.
-            is_expired = not silent_stores and self._store.get_time_s() > self._context.retention_s
-            merged = EXPIRED_REQUEST if is_expired else None
-        elif roster.is_conclusive(silent_stores | damaged_stores):
-            retention_s, unix_time = self._context.retention_s, self._context.clock.get_unix_time()
-            merged = merge_copies(
-                list(copies.values()), lacking_stores, silent_stores | damaged_stores, retention_s, unix_time
+        outcomes, retention_s, merged = list_outcomes(copies), self._context.retention_s, None
+        if deletion := next((outcome for outcome in outcomes if outcome.erasure_reason == "deleted"), None):
+            merged = MergedRequest(Content(outcome=deletion), retention_s)
+        elif len(damaged_stores) < len(copies) and roster.is_conclusive(silent_stores | damaged_stores):
+            empty_stores, retired_stores = replies.keys() - copies.keys(), list_stores(state.versions, RETIRED)
+            finish_times, is_late = self._get_finish_times(state, copies), self._may_have_dropped_tombstone(key)
+            evidence = Evidence(
+                copies, empty_stores, silent_stores | damaged_stores, retired_stores, finish_times, is_late
             )
-        if not await self._write_register(key, merged, may_use_reserve):
+            merged = merge_copies(evidence, retention_s, self._context.clock.get_unix_time())
+        if merged is None and damaged_stores and not silent_stores and self._store.get_time_s() > retention_s:
+            # A damaged row cannot tell when it expires, but its request ended before the upgrade or never will.
+            merged = EXPIRED_REQUEST
+        if (value := await self._write_register(key, merged, bool(outcomes), may_use_reserve)) is None:
             if silent_stores:
                 raise create_unavailable_error(self._describe_missing_stores(silent_stores))
             reason = "its stored copies are damaged" if damaged_stores else "the import has not begun; retry"
             raise create_unavailable_error(f"request {key!r} is from before the upgrade, and {reason}")
-        await self._old_stores.delete_copies(key, copies)
+        if merged or value.expires_at_ms or not outcomes:  # Otherwise the register may still need a copy's outcome.
+            await self._old_stores.delete_copies(key, copies)
         return None
 
     async def wait_for_discovery(self) -> None:
@@ -107,23 +129,26 @@ class Importer:
     def forget_stores(self, address: str) -> int:
         """Return the number of silent old stores at `address`, which may also be a store id."""
         store_ids = [each for each in self._list_missing_stores() if address in (each, self._roster.get_address(each))]
-        if any(self._stores.is_reported_alive(Member(store_id, 0, address, "")) for store_id in store_ids):
+        members = (Member(each, 0, address, "") for each in store_ids if each not in self._roster.emptied_stores)
+        if any(map(self._stores.is_reported_alive, members)):
             raise UsageError(f"the entry node at {address} is running; forget only a machine that is gone for good")
         if store_ids:
-            self._publish_state(RosterState(forgotten_stores=frozenset(store_ids)))
+            claims = self._roster.state.select_claims(store_ids)
+            self._publish_state(RosterState(forgotten_stores=frozenset(store_ids), closed_claims=claims))
         return len(store_ids)
 
     def describe_handover(self) -> str | None:
         """A peer must also know that this store has finished, or it would wait for it."""
         state = self._roster.shared_state if self._stores.responsive_peers else self._roster.state
-        if not self._has_old_data or self._store.store_id in state.finished_stores | state.forgotten_stores:
+        if not self._store.has_old_data or (not self._has_rows and self._store.store_id in state.excluded_stores):
             return None
         if not self._roster.is_conclusive(missing_stores := self._list_missing_stores()):
             return self._describe_missing_stores(missing_stores)
         return "its requests from before the upgrade have not been imported yet, which needs two writable entry nodes"
 
     def _list_missing_stores(self) -> set[StoreId]:
-        return {store_id for store_id in self._roster.pending_stores if self._stores.get_peer(store_id) is None}
+        roster, get_peer = self._roster, self._stores.get_peer
+        return {each for each in roster.pending_stores if get_peer(each) is None or each in roster.emptied_stores}
 
     def _describe_missing_stores(self, store_ids: Iterable[StoreId]) -> str:
         addresses = {store_id: self._roster.get_address(store_id) for store_id in sorted(store_ids)}
@@ -136,20 +161,51 @@ class Importer:
             f"{' '.join(addresses.values())}`"
         )
 
-    async def _write_register(self, key: str, merged: MergedRequest | None, may_use_reserve: bool) -> bool:
-        """Create the register unless it exists. Return whether it has superseded the old rows."""
+    def _get_finish_times(self, state: RosterState, copies: dict[StoreId, OldCopy]) -> dict[StoreId, float]:
+        """A store that saved no time is assumed to have seen the rows that have expired by the wall clock."""
+        default_time = self._context.clock.get_unix_time() - self._context.retention_s
+        return dict.fromkeys(state.finished_stores - copies.keys(), default_time) | state.finish_times
+
+    def _may_have_dropped_tombstone(self, key: str) -> bool:
+        """Every imported request expires after the time of its group's early view."""
+        if not (views := self._roster.state.views):
+            return False
+        early_view = views[get_shard(key)]
+        view = self._context.views.views[early_view.group_id]
+        return not view.members or view.horizon_ms > 1000 * early_view.floor_s
+
+    async def _write_register(
+        self, key: str, merged: MergedRequest | None, has_outcome: bool, may_use_reserve: bool
+    ) -> Value | None:
+        """Create the register, or add the outcome or the DELETE that its first import missed. Return its value.
+
+        `has_outcome` tells that an old store has recorded an outcome, and not only a proposal.
+        """
         deadline = self._context.clock.now() + 2 * GROUP_TIMEOUT_S
         while (group_id := self.get_group_id(key)) is None:
             if not self._has_quorum() or self._context.clock.now() > deadline:
-                return False
+                return None
             await asyncio.sleep(POLL_INTERVAL_S)
         if merged is None:
-            return (await self._proposer.read_register(group_id, key)).value is not None
-        value = self._create_value(group_id, merged)
-        await self._proposer.update_register(
-            group_id, key, lambda known: known or value, is_creation=not may_use_reserve
-        )
-        return True
+            return (await self._proposer.read_register(group_id, key)).value
+        value, record = self._create_value(group_id, merged), merged.content.record
+        is_deletion = value.erasure_reason == "deleted"
+
+        def merge_value(known: Value | None) -> Value:
+            if known is None or not known.has_bare_id:
+                return known or value
+            if is_deletion or (has_outcome and value.expires_at_ms and record and is_same_request(known)):
+                return replace(value, nonce=known.nonce)
+            return known
+
+        def is_same_request(known: Value) -> bool:
+            known_record = known.decode_request(key, group_id).content.record
+            return load_record(known_record).created_at == load_record(record).created_at
+
+        result = await self._proposer.update_register(group_id, key, merge_value, is_creation=not may_use_reserve)
+        if is_deletion and (known := result.value) and known.has_bare_id and not known.erasure_reason:
+            await self._proposer.write_tombstone(group_id, key, known.erase("deleted"))
+        return result.value
 
     def _create_value(self, group_id: str, merged: MergedRequest) -> Value:
         content, lifetime_s = merged
@@ -165,6 +221,23 @@ class Importer:
     def _publish_state(self, state: RosterState) -> None:
         self._roster.merge_state(state)
         self._stores.announce(Announcement(has_new_status=True))
+
+    def _handle_roster_change(self) -> None:
+        self._start_saving()
+        self._update_own_state()
+
+    def _update_own_state(self) -> None:
+        """Only this store knows whether it has old rows. The roster may describe an earlier directory with its id."""
+        roster, store_id = self._roster, self._store.store_id
+        store_ids, claims = frozenset([store_id]), roster.state.select_claims([store_id])
+        if self._has_rows:
+            if store_id not in roster.state.claiming_stores:
+                self._publish_state(RosterState(claims=frozenset([(store_id, self._context.create_random_id())])))
+        elif store_id in roster.pending_stores:
+            if self._store.has_old_data:
+                self._publish_state(RosterState(finished_stores=store_ids, closed_claims=claims))
+            elif store_id not in roster.emptied_stores:
+                self._publish_state(RosterState(emptied_stores=store_ids, closed_claims=claims))
 
     def _start_saving(self) -> None:
         if not self._is_saving:
@@ -182,32 +255,34 @@ class Importer:
         self._is_saving = False
 
     async def _import_local_rows(self) -> None:
-        store, roster, clock = self._store, self._roster, self._context.clock
+        store, clock = self._store, self._context.clock
         expiry_task = self._context.actor.spawn_task(self._erase_expired_rows())
         await self._wait_for_groups()
         is_first_pass = True
-        while store.store_id in roster.pending_stores:
+        while store.has_old_data:
             started_at = clock.now()
             with suppress(DiskError):
+                await self._old_stores.prepare_rows()
                 for only_unfinished in (True, False):
                     await self._import_pass(only_unfinished, only_own_share=is_first_pass)
                 is_first_pass = False
-                await store.run_transaction(old_rows.merge_saved_progress)
-                if not await store.run_transaction(old_rows.has_rows):
-                    self._publish_state(RosterState(finished_stores=frozenset([store.store_id])))
+                if not await store.run_transaction(old_rows.has_rows) and store.has_old_data:
+                    self._roster.merge_state(RosterState(finish_times={store.store_id: clock.get_unix_time()}))
                     self._context.environment.log.write_event("request_log_import_finished", store_id=store.store_id)
                     break
             # A pass that must wait for a store is repeated at half the load at most.
             await asyncio.sleep(RETRY_INTERVAL_S + (clock.now() - started_at if self._list_missing_stores() else 0.0))
-        await self._discard_rows()
+        self._has_rows = False
+        self._update_own_state()
         expiry_task.cancel()
 
     async def _wait_for_groups(self) -> None:
         roster, clock = self._roster, self._context.clock
         waiting_since = clock.now()
-        while not roster.state.views and self._store.store_id in roster.pending_stores:
+        while not roster.state.views and self._store.has_old_data:
             store_ids = sorted(roster.pending_stores - self._list_missing_stores())
-            if not self._has_quorum():
+            # A store that has not answered yet may know stores that the outdated ones do not.
+            if self._stores.is_discovering or not self._has_quorum():
                 waiting_since = clock.now()
             elif clock.now() - waiting_since >= store_ids.index(self._store.store_id) * RETRY_INTERVAL_S:
                 with suppress(UnavailableError):
@@ -235,19 +310,8 @@ class Importer:
         """The import may wait for longer than `retention_s`."""
         while True:
             with suppress(DiskError):
+                await self._old_stores.prepare_rows()
                 erase_rows = partial(old_rows.erase_expired_rows, clock=self._old_stores.get_old_clock())
                 while await self._store.run_transaction(erase_rows):
                     self._store.has_erased_content = True
-            await asyncio.sleep(RETRY_INTERVAL_S)
-
-    async def _discard_rows(self) -> None:
-        """A store that was forgotten, or restored after it had finished, may have rows that were deleted since."""
-        list_rows = partial(old_rows.list_rows, after_number=0, only_unfinished=False)
-        while True:
-            with suppress(DiskError):
-                while page := await self._store.run_transaction(list_rows):
-                    change_numbers = [change_number for change_number, _, _ in page]
-                    await self._store.run_transaction(partial(old_rows.delete_page, change_numbers=change_numbers))
-                    self._store.has_erased_content = True
-                return
             await asyncio.sleep(RETRY_INTERVAL_S)

@@ -1,6 +1,6 @@
 """Merges the old stores' copies of one request into the content of its register."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -31,6 +31,17 @@ class MergedRequest(NamedTuple):
 EXPIRED_REQUEST = MergedRequest(Content(outcome=Outcome("cancelled", erasure_reason="expired")), 0.0)
 
 
+class Evidence(NamedTuple):
+    """What is known of one request, apart from the old stores' copies."""
+
+    copies: Mapping[StoreId, OldCopy]
+    empty_stores: Set[StoreId]  # They have answered that they have no row.
+    silent_stores: Set[StoreId]  # Also those with a damaged row.
+    retired_stores: Set[StoreId]  # They had handed their rows over before the upgrade.
+    finish_times: Mapping[StoreId, float]  # When each of these had imported all its rows, in Unix seconds.
+    is_late: bool  # The import group may have dropped the request's tombstone.
+
+
 class _Candidate(NamedTuple):
     copy: OldCopy
     output: Output
@@ -41,21 +52,16 @@ class _Presentation(msgspec.Struct):
     background: bool | None = False
 
 
-def merge_copies(
-    copies: Sequence[OldCopy],
-    lacking_stores: Collection[StoreId],
-    silent_stores: Collection[StoreId],
-    retention_s: float,
-    unix_time: float,
-) -> MergedRequest | None:
-    """Return None if the result depends on one of `silent_stores`. `lacking_stores` are known to have no row."""
-    outcomes = [copy.output.outcome for copy in copies if copy.output and copy.output.outcome]
-    erasures = [outcome for outcome in outcomes if outcome.erasure_reason]
-    if deletion := next((outcome for outcome in erasures if outcome.erasure_reason == "deleted"), None):
-        return MergedRequest(Content(outcome=deletion), retention_s)
+def list_outcomes(copies: Mapping[StoreId, OldCopy]) -> list[Outcome]:
+    return [copy.output.outcome for copy in copies.values() if copy.output and copy.output.outcome]
+
+
+def merge_copies(evidence: Evidence, retention_s: float, unix_time: float) -> MergedRequest | None:
+    """Return None if the result depends on a silent store. No copy may be the tombstone of a DELETE."""
+    erasures = [outcome for outcome in list_outcomes(evidence.copies) if outcome.erasure_reason]
     candidates = [
         _Candidate(copy, copy.output, record)
-        for copy in copies
+        for copy in evidence.copies.values()
         if copy.output and copy.record and (record := load_record(copy.record))
         if all(record.created_at > erasure.finished_at for erasure in erasures)  # The key was used again.
     ]
@@ -64,11 +70,19 @@ def merge_copies(
     winner = max(candidates, key=_get_rank)
     lifetime_s = get_lifetime_s(retention_s, winner.record.is_stored)
     written_at = winner.output.outcome.finished_at if winner.output.outcome else winner.record.created_at
-    if unix_time - written_at > lifetime_s:  # The wall clock alone erases nothing: a store must have lost the row too.
+    if evidence.is_late or unix_time - written_at > lifetime_s:  # Time alone erases nothing: a store must lack the row.
+        holders = {store_id for each in candidates for store_id in each.copy.holders}
+        # A store that finished earlier says nothing of a request that was accepted after a rollback.
+        finished_stores = {key for key, time in evidence.finish_times.items() if time >= winner.record.created_at}
+        lacking_stores = finished_stores | evidence.empty_stores
         if any(store_id in lacking_stores for each in candidates for store_id in each.copy.recorded_on):
             return EXPIRED_REQUEST
-        if len(candidates) == 1 and lacking_stores:
-            return None if any(store_id in silent_stores for store_id in winner.copy.holders) else EXPIRED_REQUEST
+        if evidence.is_late and holders & finished_stores:  # `recorded_on` lacks the holders that a repair added.
+            return EXPIRED_REQUEST
+        is_handed_over = evidence.copies.keys() <= evidence.retired_stores and lacking_stores - evidence.retired_stores
+        may_return = holders & (evidence.finish_times.keys() - finished_stores - evidence.copies.keys())
+        if (is_handed_over or (len(candidates) == 1 and lacking_stores)) and not may_return:
+            return None if holders & evidence.silent_stores else EXPIRED_REQUEST
     age_s = max(each.copy.age_s for each in candidates if each.output.outcome == winner.output.outcome)
     return MergedRequest(_merge_content(winner, candidates, unix_time), lifetime_s - age_s)
 

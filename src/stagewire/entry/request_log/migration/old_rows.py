@@ -166,11 +166,6 @@ def delete_rows(connection: sqlite3.Connection, request_ids: Sequence[str]) -> N
     connection.execute(query, (msgspec.json.encode(request_ids).decode(),))
 
 
-def delete_page(connection: sqlite3.Connection, change_numbers: Sequence[int]) -> None:
-    query = "DELETE FROM requests WHERE change_number IN (SELECT value FROM json_each(?))"
-    connection.execute(query, (msgspec.json.encode(change_numbers).decode(),))
-
-
 def erase_expired_rows(connection: sqlite3.Connection, clock: OldClock) -> bool:
     """Replace one page of expired requests with tombstones. Return whether there was one."""
     tombstones, byte_count = [], 0

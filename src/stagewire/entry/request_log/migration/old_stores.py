@@ -56,29 +56,41 @@ class OldStores(LargeCallActor):
         super().__init__(context.actor.system, MIGRATION_ACTOR_ID)
         self._context, self._store = context, context.store
         self._old_clock = OldClock(0.0, 0.0, 0.0, context.retention_s)
+        self._is_prepared = False
+        self._versions: dict[StoreId, int] = {}
         self._readers, self._deleters = (
             Batcher[Peer, str, list[OldCopy]](self, partial(self._access_rows, is_deletion))
             for is_deletion in (False, True)
         )
 
-    async def open_old_data(self) -> RosterState:
-        """Return what the old format knew of the stores."""
+    async def open_old_data(self) -> None:
+        """Add what the old format knew of the stores to the roster."""
         store = self._store
-        versions = store.pop_metadata("roster", dict[StoreId, int])
+        self._versions = store.pop_metadata("roster", dict[StoreId, int])
         _, saved_time, *_ = [*store.pop_metadata("clock", list[float]), 0.0, 0.0]
-        with suppress(DiskError):
-            saved_time = max(saved_time, await store.run_transaction(old_rows.read_last_write_time))
-            versions = dict.fromkeys(sorted(await store.run_transaction(old_rows.list_holders)), ACTIVE) | versions
-            await store.run_transaction(old_rows.merge_saved_progress)
         resumed_at, long_downtime_s = (store.pop_metadata(key, float) for key in ("resumed_at", "long_downtime_s"))
         self._old_clock = OldClock(saved_time, resumed_at, long_downtime_s, self._context.retention_s)
+        addresses = store.pop_metadata("addresses", dict[StoreId, str])
+        started_stores = {store.store_id: self._context.stores.local_peer.address}
+        self._context.old_roster.merge_state(RosterState(self._versions, addresses, started_stores))
+        with suppress(DiskError):
+            await self.prepare_rows()
+
+    async def prepare_rows(self) -> None:
+        """Until it succeeds, the rows lack their saved tokens and their ages, and the roster may lack stores."""
+        store = self._store
+        if not store.has_old_data:
+            raise DiskError("the database has been reset since the upgrade")
+        if self._is_prepared:
+            return
+        written_at = await store.run_transaction(old_rows.read_last_write_time)
+        versions = dict.fromkeys(sorted(await store.run_transaction(old_rows.list_holders)), ACTIVE) | self._versions
+        await store.run_transaction(old_rows.merge_saved_progress)
+        self._old_clock = self._old_clock._replace(stopped_at=max(self._old_clock.stopped_at, written_at))
         is_last = list_stores(versions, ACTIVE) == {store.store_id}
-        return RosterState(
-            versions,
-            store.pop_metadata("addresses", dict[StoreId, str]),
-            {store.store_id: self._context.stores.local_peer.address},
-            frozenset([store.store_id] if is_last else []),
-        )
+        last_stores = frozenset([store.store_id] if is_last else [])
+        self._context.old_roster.merge_state(RosterState(versions, last_stores=last_stores))
+        self._is_prepared = True
 
     def get_old_clock(self) -> OldClock:
         return self._old_clock._replace(elapsed_s=self._store.get_time_s())
@@ -104,6 +116,7 @@ class OldStores(LargeCallActor):
         store = self._store
         try:
             await store.prepare_transaction()
+            await self.prepare_rows()
             if isinstance(message, ImportVote):
                 return await store.run_transaction(partial(_save_vote, vote=message))
             request_ids = message.request_ids
