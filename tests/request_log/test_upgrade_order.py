@@ -80,6 +80,18 @@ def test_outcome_of_a_late_store_ends_the_imported_request(cluster, outcome):
     assert read_request(node).content.outcome == outcome
 
 
+@pytest.mark.parametrize("version", [1, 2])
+def test_unfinished_request_waits_for_a_holder_that_could_end_it_alone(cluster, version):
+    rows = [create_row(outcome=None), create_row("answer")]
+    cluster.create_disks(rows, rows, [create_row()], version=version)
+    node = cluster.start_stores(0, 1)[0]
+    assert read_status(node, "answer") == "completed"
+    with pytest.raises(UnavailableError, match=get_store_id(2)):
+        read_request(node)
+    cluster.start_stores(2)
+    assert read_status(node) == "completed"
+
+
 def test_import_waits_for_the_last_active_store(cluster):
     cluster.disks = [
         create_disk(cluster, 0, [RETIRED, ACTIVE, ACTIVE], [create_row(outcome=None)]),

@@ -70,8 +70,11 @@ def merge_copies(evidence: Evidence, retention_s: float, unix_time: float) -> Me
     winner = max(candidates, key=_get_rank)
     lifetime_s = get_lifetime_s(retention_s, winner.record.is_stored)
     written_at = winner.output.outcome.finished_at if winner.output.outcome else winner.record.created_at
+    holders = {store_id for each in candidates for store_id in each.copy.holders}
+    may_miss_outcome = winner.output.outcome is None and not winner.copy.has_agreed_outcomes
+    if may_miss_outcome and holders & (evidence.silent_stores - evidence.copies.keys()):
+        return None
     if evidence.is_late or unix_time - written_at > lifetime_s:  # Time alone erases nothing: a store must lack the row.
-        holders = {store_id for each in candidates for store_id in each.copy.holders}
         # A store that finished earlier says nothing of a request that was accepted after a rollback.
         finished_stores = {key for key, time in evidence.finish_times.items() if time >= winner.record.created_at}
         lacking_stores = finished_stores | evidence.empty_stores

@@ -18,6 +18,7 @@ from stagewire.entry.request_log.views import compute_hash
 PAGE_ROW_COUNT = 128
 MAX_DOWNTIME_S = 3600.0  # Format 3 added a downtime to its clock if it exceeded `retention_s` plus this time.
 STORED_KIND, NOT_STORED_KIND, TOMBSTONE_KIND = 0, 1, 3
+FIRST_VERSION_WITH_AGREEMENT = 3
 PROGRESS_KEY = "checkpoints"
 
 _ROW_BYTES = "length(record) + length(output) + coalesce(length(logprobs), 0)"
@@ -51,6 +52,7 @@ class OldCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     recorded_on: list[StoreId] = []
     age_s: float = 0.0  # Of the outcome, without the downtimes.
     byte_count: int = 0
+    has_agreed_outcomes: bool = True  # Before format 3, one holder could record and report an outcome alone.
 
 
 class _SavedProgress(msgspec.Struct, array_like=True):

@@ -56,7 +56,7 @@ class OldStores(LargeCallActor):
         super().__init__(context.actor.system, MIGRATION_ACTOR_ID)
         self._context, self._store = context, context.store
         self._old_clock = OldClock(0.0, 0.0, 0.0, context.retention_s)
-        self._is_prepared = False
+        self._is_prepared = self._has_agreed_outcomes = False
         self._versions: dict[StoreId, int] = {}
         self._readers, self._deleters = (
             Batcher[Peer, str, list[OldCopy]](self, partial(self._access_rows, is_deletion))
@@ -67,6 +67,7 @@ class OldStores(LargeCallActor):
         """Add what the old format knew of the stores to the roster."""
         store = self._store
         self._versions = store.pop_metadata("roster", dict[StoreId, int])
+        self._has_agreed_outcomes = store.pop_metadata("previous_version", int) >= old_rows.FIRST_VERSION_WITH_AGREEMENT
         _, saved_time, *_ = [*store.pop_metadata("clock", list[float]), 0.0, 0.0]
         resumed_at, long_downtime_s = (store.pop_metadata(key, float) for key in ("resumed_at", "long_downtime_s"))
         self._old_clock = OldClock(saved_time, resumed_at, long_downtime_s, self._context.retention_s)
@@ -122,7 +123,8 @@ class OldStores(LargeCallActor):
             request_ids = message.request_ids
             if not message.is_deletion:
                 read_copies = partial(old_rows.read_copies, request_ids=request_ids, clock=self.get_old_clock())
-                return OldRows(await store.run_transaction(read_copies))
+                copies, is_agreed = await store.run_transaction(read_copies), self._has_agreed_outcomes
+                return OldRows([copy and replace(copy, has_agreed_outcomes=is_agreed) for copy in copies])
             await store.run_transaction(partial(old_rows.delete_rows, request_ids=request_ids))
             store.has_erased_content = True
             return OldRows([None] * len(request_ids))
