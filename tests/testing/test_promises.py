@@ -97,13 +97,15 @@ def test_only_a_request_accepted_inside_a_partition_may_wait_for_its_end(
 
 
 def test_only_a_provisional_end_may_differ_from_the_status():
-    history = build_history(build_stream(final_status="failed", is_provisional=True))
-    assert "durability" in select_promises("pass", history)
+    stream = build_stream(final_status="failed", is_provisional=True)
+    assert "durability" in select_promises("pass", build_history(stream, faults=[FaultRecord(1, "partition", "a", 2)]))
+    assert "durability" in select_promises("fail", build_history(stream))
 
 
-def test_request_that_is_unavailable_at_the_end_leaves_durability_untested():
-    history = build_history(build_stream(final_status="completed"), build_stream("other", final_status="unavailable"))
-    assert "durability" in select_promises("untested", history)
+def test_request_that_is_unavailable_at_the_end_fails_durability_unless_a_fault_lasts():
+    streams = build_stream(final_status="completed"), build_stream("other", final_status="unavailable", audited_at=200)
+    assert "durability" in select_promises("untested", build_history(*streams, faults=[FaultRecord(1, "kill", "e")]))
+    assert "durability" in select_promises("fail", build_history(*streams, faults=[FaultRecord(1, "kill", "e", 2)]))
 
 
 @pytest.mark.parametrize(("failure_count", "deadline", "expected"), [(1, 0, "unavailable"), (2, math.inf, "completed")])

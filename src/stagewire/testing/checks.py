@@ -5,9 +5,11 @@ import math
 from collections import defaultdict
 from collections.abc import Container, Iterable, Sequence
 
+from stagewire.entry.errors import ABANDONED, STAGE_UNAVAILABLE, TOKEN_MISMATCH
+from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.launcher.event_logs import Event, select_events
 from stagewire.model.reference import ReferenceOutput
-from stagewire.testing.history import UNAVAILABLE_STATUS, StreamRecord
+from stagewire.testing.history import FINAL_STATUSES, UNAVAILABLE_STATUS, FaultRecord, StreamRecord, ToolCall
 
 Interval = tuple[float, float]
 
@@ -17,6 +19,7 @@ MAX_STALL_S = 30.0
 RESUME_DEADLINE_S = STABLE_PERIOD_S + MAX_STALL_S
 EARLY_REFUSAL_TOLERANCE_S = 0.5  # The client receives the last token later than the entry node starts its timer.
 LATE_REFUSAL_TOLERANCE_S = 2.0
+FAULT_ERROR_CODES = (ABANDONED, "generation_failed")  # A fault can cause only these, and `STAGE_UNAVAILABLE`.
 
 
 def find_durability_violations(streams: Iterable[StreamRecord]) -> list[str]:
@@ -31,15 +34,84 @@ def find_durability_violations(streams: Iterable[StreamRecord]) -> list[str]:
             messages.append(
                 f"{stream.request_id} was 404 {stream.not_found_at - stream.accepted_at:.1f} s after its 200"
             )
-        streamed_status = "cancelled" if stream.error_code == "cancelled" else stream.outcome
+        if stream.status_after_delete is not None:
+            messages.append(f"{stream.request_id} was served as {stream.status_after_delete} after its DELETE")
         if stream.outcome not in ("completed", "failed"):
             cause = f": {stream.error_message}" if stream.error_message else ""
             messages.append(f"{stream.request_id} is {stream.outcome} after {len(stream.texts)} tokens{cause}")
         elif any(connection.is_truncated for connection in stream.connections):
             messages.append(f"{stream.request_id}: a response ended cleanly without an outcome")
-        elif stream.final_status not in (None, UNAVAILABLE_STATUS, streamed_status) and not stream.is_provisional:
-            messages.append(f"{stream.request_id} was streamed as {streamed_status}, but is now {stream.final_status}")
     return messages
+
+
+def find_outcome_violations(streams: Iterable[StreamRecord], faulty: Sequence[Interval]) -> list[str]:
+    """Find errors that nothing explains, and statuses that contradict their streams. `faulty` has the faults' times."""
+    messages = []
+    for stream in streams:
+        if stream.outcome not in ("completed", "failed"):
+            continue
+        has_fault = _has_fault(faulty, stream.sent_at, stream.ended_at)
+        allowed_codes = {None, STAGE_UNAVAILABLE, TOKEN_MISMATCH}  # Other promises cover these two.
+        allowed_codes |= set(FAULT_ERROR_CODES if has_fault else ())
+        allowed_codes |= {"cancelled"} if stream.is_cancel_requested else set()
+        for code in sorted(filter(None, {stream.error_code, stream.final_error_code} - allowed_codes)):
+            messages.append(f"{stream.request_id} ended with {code}, which no fault and no cancel explains")
+        if stream.final_status in (None, UNAVAILABLE_STATUS):
+            continue
+        status = "cancelled" if stream.error_code == "cancelled" else stream.outcome
+        is_equal = stream.final_status == status and stream.final_error_code in (None, stream.error_code)
+        may_differ = stream.is_provisional and has_fault and stream.final_status in FINAL_STATUSES
+        if not (is_equal or may_differ):
+            messages.append(
+                f"{stream.request_id} was streamed as {stream.error_code or status}, "
+                f"but is now {stream.final_error_code or stream.final_status}"
+            )
+    return messages
+
+
+def find_unavailable_requests(streams: Iterable[StreamRecord], faulty: Sequence[Interval]) -> list[str]:
+    """Find those of `streams` whose failed last lookup no fault explains."""
+    messages = []
+    for stream in streams:
+        period = (stream.audited_at, stream.audited_at) if stream.audited_at else (stream.ended_at, math.inf)
+        if stream.not_found_at is None and not _has_fault(faulty, *period):
+            messages.append(f"no entry node could report {stream.request_id} at the end, which no fault explains")
+    return messages
+
+
+def find_mismatch_errors(streams: Iterable[StreamRecord]) -> list[str]:
+    return [
+        f"{stream.request_id} ended with {TOKEN_MISMATCH}: two runs of it gave different tokens"
+        for stream in streams
+        if TOKEN_MISMATCH in (stream.error_code, stream.final_error_code)
+    ]
+
+
+def find_repeated_runs(
+    streams: Iterable[StreamRecord], events: Sequence[Event], faults: Sequence[FaultRecord]
+) -> list[str]:
+    """Find idempotency keys that ran under several ids.
+
+    Any two entry nodes must accept the client's prompt, even if they reach neither of the two that have accepted it.
+    That takes a partition, or two faults.
+    """
+    request_ids: dict[str, set[str]] = defaultdict(set)
+    for event in select_events(events, "attempt_started"):
+        request_ids[parse_request_id(event["request_id"])[0]].add(event["request_id"])
+    messages = []
+    for stream in streams:
+        run_ids = {stream.request_id or "", *request_ids.get(parse_request_id(stream.request_id or "")[0], ())}
+        if len(run_ids) > 1:
+            period = stream.sent_at, stream.accepted_at or stream.ended_at
+            kinds = [fault.kind for fault in faults if _has_fault([fault.interval], *period)]
+            if len(kinds) < REQUIRED_COPY_COUNT and not any("partition" in kind for kind in kinds):
+                messages.append(f"one idempotency key ran as {' and as '.join(sorted(run_ids))}")
+    return messages
+
+
+def _has_fault(faulty: Iterable[Interval], started_at: float, ended_at: float) -> bool:
+    """Return whether a fault, or the recovery from it, overlaps the period."""
+    return any(start <= ended_at and started_at <= end + RESUME_DEADLINE_S for start, end in faulty)
 
 
 def find_order_violations(streams: Iterable[StreamRecord]) -> list[str]:
@@ -69,6 +141,21 @@ def describe_mismatch(stream: StreamRecord, expected: ReferenceOutput) -> str | 
         return f"{stream.request_id}: finish_reason is {stream.finish_reason!r}, expected {expected.finish_reason!r}"
     if stream.stored_text not in (None, expected.text):
         return f"{stream.request_id}: the text in the request log differs from the reference"
+    return None
+
+
+def describe_item_mismatch(stream: StreamRecord, reasoning: str, tool_calls: Sequence[ToolCall]) -> str | None:
+    """As `describe_mismatch`, for the reference's `reasoning` and `tool_calls`."""
+    if (calls := stream.tool_calls) is None:
+        return None
+    if stream.outcome != "completed":
+        reasoning, tool_calls = reasoning[: len(stream.reasoning)], list(tool_calls[: len(calls)])
+        if tool_calls:
+            tool_calls[-1] = ToolCall(tool_calls[-1].name, tool_calls[-1].arguments[: len(calls[-1].arguments)])
+    if stream.reasoning != reasoning:
+        return f"{stream.request_id}: the reasoning differs from the reference"
+    if calls != list(tool_calls):
+        return f"{stream.request_id}: the tool calls are {calls}, expected {tool_calls}"
     return None
 
 
@@ -130,6 +217,27 @@ def find_refusal_violations(
             )
         if (paused_s := get_longest_wait(stream, long_outages)) > stall_timeout_s + LATE_REFUSAL_TOLERANCE_S:
             messages.append(f"{stream.request_id} was not refused after {paused_s:.1f} s without a pipeline")
+    return messages
+
+
+def find_unexplained_refusals(streams: Iterable[StreamRecord], faulty: Sequence[Interval]) -> list[str]:
+    return [
+        f"{stream.request_id} ended with {STAGE_UNAVAILABLE}, which no fault explains"
+        for stream in streams
+        if stream.error_code == STAGE_UNAVAILABLE and not _has_fault(faulty, stream.sent_at, stream.ended_at)
+    ]
+
+
+def find_deferred_refusals(
+    streams: Iterable[StreamRecord], outages: Sequence[Interval], stall_timeout_s: float
+) -> list[str]:
+    """Find waits that several `outages` fill beyond the stall timeout, as with a pipeline that flaps."""
+    messages, limit_s = [], stall_timeout_s + LATE_REFUSAL_TOLERANCE_S
+    for stream in streams:
+        for wait in _select_longer(stream.get_waits(), limit_s):
+            durations_s = [max(min(end, wait[1]) - max(start, wait[0]), 0.0) for start, end in outages]
+            if max(durations_s, default=0.0) <= limit_s < (total_s := sum(durations_s)):
+                messages.append(f"{stream.request_id} was not refused after outages of {total_s:.1f} s in one pause")
     return messages
 
 

@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+import math
 import threading
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -18,10 +19,16 @@ from stagewire.testing.workloads import WorkloadSpec
 HISTORY_FILE_NAME = "history.jsonl"
 COMPACT_HISTORY_FILE_NAME = "history.jsonl.gz"
 UNAVAILABLE_STATUS = "unavailable"
+FINAL_STATUSES = ("completed", "failed", "cancelled")
 _TICKS_PER_S = 10_000
 
 # failed: an explicit error after acceptance. lost: a resume was refused. unfinished: the client stopped waiting.
 StreamOutcome = Literal["completed", "failed", "rejected", "lost", "protocol_error", "unfinished"]
+
+
+class ToolCall(msgspec.Struct, array_like=True):
+    name: str = ""
+    arguments: str = ""
 
 
 class StreamRecord(msgspec.Struct, tag="stream", omit_defaults=True):
@@ -35,6 +42,8 @@ class StreamRecord(msgspec.Struct, tag="stream", omit_defaults=True):
     token_times: list[float] = []
     texts: list[str] = []
     final_text: str = ""
+    reasoning: str = ""
+    tool_calls: list[ToolCall] | None = None  # If None, neither the calls nor the reasoning were recorded.
     finish_reason: str | None = None
     is_provisional: bool = False  # The stream's end, which may then differ from the status.
     http_status: int | None = None
@@ -47,6 +56,10 @@ class StreamRecord(msgspec.Struct, tag="stream", omit_defaults=True):
     pipelines: list[tuple[float, int]] = []  # From lookups: when the request was seen on which pipeline.
     stored_text: str | None = None  # From a lookup at the end of the run, if the status was `completed`.
     final_status: str | None = None  # From that lookup. It is `UNAVAILABLE_STATUS` if no entry node could tell.
+    final_error_code: str | None = None  # From that lookup.
+    audited_at: float | None = None  # The end of that lookup.
+    is_deleted: bool = False  # After that lookup, a DELETE got 200.
+    status_after_delete: str | None = None  # From a later lookup that did not fail.
     not_found_at: float | None = None  # A lookup within the retention period returned 404.
     is_cancel_requested: bool = False  # By the load generator, after the measurement.
 
@@ -102,6 +115,10 @@ class FaultRecord(msgspec.Struct, tag="fault", omit_defaults=True):
     @property
     def nodes(self) -> list[str]:
         return [self.node] if isinstance(self.node, str) else self.node
+
+    @property
+    def interval(self) -> tuple[float, float]:
+        return self.time, self.ended_at or math.inf
 
 
 class Hardware(msgspec.Struct, frozen=True):

@@ -20,8 +20,9 @@ import uvloop
 from stagewire.client import AsyncClient, ClientError
 from stagewire.config import Config
 from stagewire.testing.agent_workload import AgentSession
-from stagewire.testing.history import StreamRecord
-from stagewire.testing.recording import LOOKUP_TIMEOUT_S, audit_request, look_up_request, record_stream
+from stagewire.testing.checks import RESUME_DEADLINE_S
+from stagewire.testing.history import FINAL_STATUSES, StreamRecord
+from stagewire.testing.recording import LOOKUP_TIMEOUT_S, audit_deletion, audit_request, look_up_request, record_stream
 from stagewire.testing.workloads import Workload, WorkloadSpec, count_message_tokens
 
 PROGRESS_INTERVAL_S = 0.5
@@ -31,6 +32,8 @@ STALL_GRACE_S = 60.0  # A stream is abandoned after this much silence beyond the
 MAX_OPEN_STREAMS = 4000
 MAX_UNAUDITED_STREAMS = 5000
 AUDIT_CONCURRENCY = 8
+DELETION_STRIDE = 16  # At the end, this many requests lie between two that are deleted.
+MAX_DELETION_COUNT = 8
 
 
 class WorkerPlan(msgspec.Struct):
@@ -69,6 +72,7 @@ class LoadWorker:
         self._open_streams: dict[asyncio.Timeout, StreamRecord] = {}
         self._unaudited: deque[StreamRecord] = deque()
         self._first_records: list[StreamRecord] = []
+        self._ids_to_delete: set[str | None] = set()
         self._ended_token_count = 0
         self._progress = WorkerProgress()
 
@@ -92,6 +96,9 @@ class LoadWorker:
                     if plan.stop_timeout_s is not None:
                         stop_timeout.reschedule(asyncio.get_running_loop().time() + plan.stop_timeout_s)
                     self._progress.utilization = (time.process_time() - cpu_started_s) / (time.time() - started_at)
+                # A DELETE also drops cached prefixes, which would distort the measurement if it came earlier.
+                records = list(self._unaudited)[DELETION_STRIDE - 1 :: DELETION_STRIDE][:MAX_DELETION_COUNT]
+                self._ids_to_delete = {record.request_id for record in records}
                 await asyncio.gather(*(self._audit_streams(0) for _ in range(AUDIT_CONCURRENCY)))
         for record in [*self._unaudited, *self._open_streams.values()]:  # Only after `stop_timeout_s`.
             _write_line(record)
@@ -175,21 +182,32 @@ class LoadWorker:
         while record.request_id:
             await look_up_request(self._client, record)
             if not self._plan.should_poll_pipelines:
-                return
+                break
             await asyncio.sleep(PIPELINE_POLL_INTERVAL_S)
             if record.ended_at:
-                return
+                break
+        if record.request_id and record.recorded_on is None:  # The audit skips a request that may have expired.
+            await self._sleep_unless_stopped(record.sent_at + self._plan.config.entry.retention_s / 4 - time.time())
+            if record.recorded_on is None and not self._stop_requested.is_set():
+                await look_up_request(self._client, record)
 
     async def _audit_streams(self, remaining_count: int) -> None:
         """Look ended requests up once more, as late as possible, to find any that a later fault erased."""
-        retry_deadline = time.monotonic() + LOOKUP_TIMEOUT_S
+        retry_deadline, outcome_deadline = time.monotonic() + LOOKUP_TIMEOUT_S, time.monotonic() + RESUME_DEADLINE_S
         while len(self._unaudited) > remaining_count:
             record = self._unaudited.popleft()
             try:
                 if record.request_id and time.time() - record.sent_at < self._plan.config.entry.retention_s / 2:
-                    await audit_request(self._client, record, retry_deadline)
+                    await audit_request(self._client, record, retry_deadline, outcome_deadline)
+                    if record.request_id in self._ids_to_delete and record.final_status in FINAL_STATUSES:
+                        await self._audit_deletion(record)
             finally:
                 _write_line(record)
+
+    async def _audit_deletion(self, record: StreamRecord) -> None:
+        async with contextlib.AsyncExitStack() as stack:
+            clients = (AsyncClient([url], self._plan.api_key) for url in self._plan.entry_urls)
+            await audit_deletion(self._client, [await stack.enter_async_context(each) for each in clients], record)
 
     async def _monitor_streams(self) -> None:
         while True:

@@ -36,11 +36,14 @@ def verify_promises(
     """`mismatches` is the result of `compare_streams` for the accepted streams, which is computed by default."""
     differences = list(compare_streams(history.accepted_streams, history.config) if mismatches is None else mismatches)
     outages = _find_sampled_intervals(history, is_ready=False)
+    # A run without a fault list may still have faults, which only the nodes' logs and the cluster samples show.
+    deaths = [(event["time"] - checks.MAX_STALL_S, event["time"]) for event in select_events(events, "member_dead")]
+    faulty = merge_intervals([*_list_fault_intervals(history), *outages, *(() if _has_fault_list(history) else deaths)])
     return [
-        _verify_durability(history),
+        _verify_durability(history, events, faulty),
         _verify_output(history, differences),
         _verify_epochs(history, events, clock_skew_s),
-        _verify_refusal(history, outages, differences),
+        _verify_refusal(history, outages, faulty, differences),
         _verify_resume(history, events, outages),
     ]
 
@@ -60,25 +63,35 @@ def _create_result(promise: str, violations: list[str], is_exercised: bool, evid
     )
 
 
-def _verify_durability(history: History) -> PromiseResult:
+def _verify_durability(history: History, events: Sequence[Event], faulty: Sequence[Interval]) -> PromiseResult:
     streams = history.accepted_streams
     lookup_count = sum(stream.recorded_on is not None for stream in streams)
     failed_count = sum(stream.outcome == "failed" for stream in streams)
     evidence = f"{len(streams)} accepted, {failed_count} explicit errors, copies counted for {lookup_count}"
+    if deleted_count := sum(stream.is_deleted for stream in streams):
+        evidence += f", {deleted_count} deleted"
     if not history.is_complete:
         evidence += "; the history lacks some of the requests that were sent"
-    if unavailable_count := sum(stream.final_status == UNAVAILABLE_STATUS for stream in streams):
-        evidence += f"; no entry node could report {unavailable_count} of them at the end"
-    violations = checks.find_durability_violations(streams)
-    return _create_result(
-        "durability", violations, history.is_complete and lookup_count > 0 and not unavailable_count, evidence
-    )
+    violations = [
+        *checks.find_durability_violations(streams),
+        *checks.find_outcome_violations(streams, faulty),
+        *checks.find_repeated_runs(streams, events, history.faults),
+    ]
+    if unavailable_streams := [stream for stream in streams if stream.final_status == UNAVAILABLE_STATUS]:
+        evidence += f"; no entry node could report {len(unavailable_streams)} of them at the end"
+        violations += checks.find_unavailable_requests(unavailable_streams, faulty)
+    is_exercised = history.is_complete and 0 < lookup_count == len(streams) and not unavailable_streams
+    return _create_result("durability", violations, is_exercised, evidence)
 
 
 def _verify_output(history: History, differences: Sequence[str | None]) -> PromiseResult:
     streams = history.accepted_streams
     token_count = sum(len(stream.texts) for stream in streams)
-    violations = [*checks.find_order_violations(streams), *filter(None, differences)]
+    violations = [
+        *checks.find_order_violations(streams),
+        *checks.find_mismatch_errors(streams),
+        *filter(None, differences),
+    ]
     evidence = f"{token_count} tokens in {len(streams)} streams compared with the reference"
     return _create_result("output", violations, token_count > 0, evidence)
 
@@ -102,10 +115,14 @@ def _verify_epochs(history: History, events: Sequence[Event], clock_skew_s: floa
     return _create_result("epochs", checks.find_epoch_violations(events, clock_skew_s), not missing_indexes, evidence)
 
 
-def _verify_refusal(history: History, outages: Sequence[Interval], differences: Sequence[str | None]) -> PromiseResult:
+def _verify_refusal(
+    history: History, outages: Sequence[Interval], faulty: Sequence[Interval], differences: Sequence[str | None]
+) -> PromiseResult:
     streams = history.accepted_streams
     timeout_s = history.config.entry.stall_timeout_s
     violations = checks.find_refusal_violations(streams, outages, timeout_s)
+    violations += checks.find_unexplained_refusals(streams, faulty)
+    violations += checks.find_deferred_refusals(streams, outages, timeout_s)
     paused_differences = [
         difference
         for stream, difference in zip(streams, differences, strict=True)
@@ -163,10 +180,17 @@ def _find_sampled_intervals(history: History, *, is_ready: bool) -> list[Interva
     )
 
 
+def _has_fault_list(history: History) -> bool:
+    return bool(history.faults) or all(start.is_fault_list_complete for start in history.starts)
+
+
+def _list_fault_intervals(history: History) -> list[Interval]:
+    return merge_intervals(fault.interval for fault in history.faults)
+
+
 def _find_fault_free_intervals(history: History) -> list[Interval]:
     """Return when the injector, and not the cluster's own view, says that every node was alive and reachable."""
-    if not history.faults and not all(start.is_fault_list_complete for start in history.starts):
+    if not _has_fault_list(history):
         return []
-    faulty = merge_intervals((fault.time, fault.ended_at or math.inf) for fault in history.faults)
-    bounds = [-math.inf, *itertools.chain.from_iterable(faulty), math.inf]
+    bounds = [-math.inf, *itertools.chain.from_iterable(_list_fault_intervals(history)), math.inf]
     return [(start, end) for start, end in zip(bounds[::2], bounds[1::2], strict=True) if start < end]

@@ -1,16 +1,47 @@
 """Send one request through the client, and record all that comes back."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Sequence
 from typing import Any
 
+import msgspec
+
 from stagewire.client import AsyncClient, ClientError, ProtocolError, StatusError, StreamError, TokenStream
-from stagewire.testing.checks import MAX_STALL_S
-from stagewire.testing.history import UNAVAILABLE_STATUS, StreamRecord
+from stagewire.client.event_stream import EventStream
+from stagewire.client.events import ServerEvent
+from stagewire.client.token_stream import Token
+from stagewire.testing.checks import MAX_STALL_S, RESUME_DEADLINE_S
+from stagewire.testing.history import FINAL_STATUSES, UNAVAILABLE_STATUS, StreamRecord, ToolCall
 
 LOOKUP_TIMEOUT_S = 10.0
 AUDIT_RETRY_INTERVAL_S = 0.5
+DELETION_READ_TIMEOUT_S = 2.0  # An entry node may be gone for good.
+
+
+class _RecordingStream(TokenStream):
+    """It also records the reasoning and the tool calls, which a token's text omits."""
+
+    def __init__(self, events: EventStream, record: StreamRecord) -> None:
+        super().__init__(events)
+        self._record = record
+        self._calls = record.tool_calls = list[ToolCall]()
+
+    def _decode_event(self, event: ServerEvent) -> Token | None:
+        token = super()._decode_event(event)
+        if b'"reasoning_content"' in event.data or b'"tool_calls"' in event.data:
+            for choice in msgspec.json.decode(event.data).get("choices", ()):
+                self._record_delta(choice.get("delta") or {})
+        return token
+
+    def _record_delta(self, delta: dict[str, Any]) -> None:
+        self._record.reasoning += delta.get("reasoning_content") or ""
+        for item in delta.get("tool_calls") or ():
+            self._calls += (ToolCall() for _ in range(len(self._calls), item["index"] + 1))
+            call, function = self._calls[item["index"]], item["function"]
+            call.name += function.get("name", "")
+            call.arguments += function.get("arguments", "")
 
 
 def send_requests(
@@ -21,7 +52,8 @@ def send_requests(
     async def send_request(client: AsyncClient, body: dict[str, Any]) -> StreamRecord:
         await record_stream(client, record := StreamRecord(body, time.time()))
         if record.request_id:
-            await audit_request(client, record, time.monotonic() + LOOKUP_TIMEOUT_S)
+            now = time.monotonic()
+            await audit_request(client, record, now + LOOKUP_TIMEOUT_S, now + RESUME_DEADLINE_S)
         return record
 
     async def send_all() -> list[StreamRecord]:
@@ -34,7 +66,7 @@ def send_requests(
 
 async def record_stream(client: AsyncClient, record: StreamRecord, accepted: asyncio.Event | None = None) -> None:
     """Send `record.body`, and fill in `record` as tokens arrive. Cancellation leaves it `unfinished`."""
-    stream = client.stream_tokens(record.body)
+    stream = _RecordingStream(client.stream_tokens(record.body).events, record)
     record.connections = stream.events.connections
     try:
         async with stream:
@@ -49,25 +81,52 @@ async def record_stream(client: AsyncClient, record: StreamRecord, accepted: asy
         record.not_found_at = min(stream.events.not_found_times.values(), default=record.not_found_at)
 
 
-async def audit_request(client: AsyncClient, record: StreamRecord, retry_deadline: float) -> None:
+async def audit_request(
+    client: AsyncClient, record: StreamRecord, retry_deadline: float, outcome_deadline: float = 0.0
+) -> None:
     """Record the final status of an ended request. Repeat a failed lookup until the monotonic `retry_deadline`.
 
     If the node that sent a provisional end is lost, another runs the request again, so its status follows later.
+    Wait for that until the monotonic `outcome_deadline`, and for as long as the request gains tokens.
     """
+    progress_at, token_count = record.ended_at, None
     while True:
-        status = await look_up_request(client, record)
-        record.final_status = status or UNAVAILABLE_STATUS
-        if status is None:
+        state = await look_up_request(client, record)
+        record.final_status, record.audited_at = state["status"] if state else UNAVAILABLE_STATUS, time.time()
+        if state is None:
             is_pending = record.not_found_at is None and time.monotonic() < retry_deadline
         else:
-            is_pending = status == "running" and record.is_provisional and time.time() < record.ended_at + MAX_STALL_S
+            record.final_error_code = (state.get("error") or {}).get("code")
+            count = state.get("token_count", 0)
+            if token_count is not None and count > token_count:
+                progress_at = time.time()
+            token_count = max(count, token_count or 0)
+            may_end = time.time() < progress_at + MAX_STALL_S or time.monotonic() < outcome_deadline
+            is_pending = record.final_status not in FINAL_STATUSES and record.is_provisional and may_end
         if not is_pending:
             return
         await asyncio.sleep(AUDIT_RETRY_INTERVAL_S)
 
 
-async def look_up_request(client: AsyncClient, record: StreamRecord) -> str | None:
-    """Record what the request log says about an accepted request. Return its status, if any entry node can tell."""
+async def audit_deletion(client: AsyncClient, readers: Sequence[AsyncClient], record: StreamRecord) -> None:
+    """Delete an ended request, and record whether one of `readers` is still served it."""
+    request_id = record.request_id
+    assert request_id is not None
+
+    async def read_status(reader: AsyncClient) -> None:
+        with contextlib.suppress(ClientError):
+            record.status_after_delete = (await reader.get_request(request_id))["status"]
+
+    with contextlib.suppress(ClientError, TimeoutError):
+        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+            await client.delete_request(request_id)
+        record.is_deleted = True
+        async with asyncio.timeout(DELETION_READ_TIMEOUT_S):
+            await asyncio.gather(*map(read_status, readers))
+
+
+async def look_up_request(client: AsyncClient, record: StreamRecord) -> dict[str, Any] | None:
+    """Record what the request log says about an accepted request. Return that, if any entry node can tell."""
     assert record.request_id is not None
     try:
         async with asyncio.timeout(LOOKUP_TIMEOUT_S):
@@ -82,7 +141,7 @@ async def look_up_request(client: AsyncClient, record: StreamRecord) -> str | No
         record.pipelines.append((time.time(), state["pipeline"]))
     if state["status"] == "completed":
         record.stored_text = state["text"]
-    return str(state["status"])
+    return state
 
 
 async def _record_tokens(stream: TokenStream, record: StreamRecord) -> None:

@@ -2,8 +2,12 @@
 
 import functools
 import multiprocessing
+import os
 import signal
+import threading
 from collections.abc import Iterator, Sequence
+from concurrent.futures.process import BrokenProcessPool, ProcessPoolExecutor
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -15,8 +19,8 @@ from stagewire.launcher.processes import get_core_count
 from stagewire.model.backends import create_backend
 from stagewire.model.chat import OutputSyntax
 from stagewire.model.reference import ReferenceModel, ReferenceOutput
-from stagewire.testing.checks import describe_mismatch
-from stagewire.testing.history import StreamRecord
+from stagewire.testing.checks import describe_item_mismatch, describe_mismatch
+from stagewire.testing.history import StreamRecord, ToolCall
 
 _BYTES_PER_PROCESS = 2**32  # Of activations: about a second of work, which repays the start of a process.
 
@@ -29,12 +33,27 @@ def compare_streams(streams: Sequence[StreamRecord], config: Config) -> Iterator
     position_count = sum(stream.prompt_tokens + len(stream.texts) for stream in streams)
     byte_count = position_count * config.model.stage_count * config.model.activation_bytes
     process_count = min(get_core_count(), len(streams), byte_count // _BYTES_PER_PROCESS)
-    if process_count < 2 or create_backend(config.model).is_blocking:  # Each process would load all the weights.
-        yield from map(compare, streams)
-        return
-    context = multiprocessing.get_context("spawn")
-    with context.Pool(process_count, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
-        yield from pool.imap(compare, streams)
+    compared_count = 0
+    if process_count >= 2 and not create_backend(config.model).is_blocking:  # Each process would load all the weights.
+        executor = ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"), _initialize_worker)
+        try:
+            with suppress(BrokenProcessPool):  # A worker was killed, as for lack of memory. This process does the rest.
+                for mismatch in executor.map(compare, streams):
+                    compared_count += 1
+                    yield mismatch
+        finally:
+            executor.shutdown(cancel_futures=True)
+    yield from map(compare, streams[compared_count:])
+
+
+def _initialize_worker() -> None:
+    def exit_with_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
 
 
 def _compare_stream(config: Config, stream: StreamRecord) -> str | None:
@@ -62,15 +81,17 @@ def _compare_with_model(config: Config, stream: StreamRecord) -> str | None:
         return f"{stream.request_id}: the reference refuses the request, so its configuration differs: {error}"
     output = model.generate(request.prompt_ids, request.sampling)
     if request.presentation.syntax is not None and stream.stored_text in (None, output.text):
-        stream, output = replace(stream, stored_text=None), _select_content(output, request.presentation.syntax)
-    return describe_mismatch(stream, output)
+        return _compare_items(replace(stream, stored_text=None), output, request.presentation.syntax)
+    return describe_mismatch(stream, output) or describe_item_mismatch(stream, "", [])
 
 
-def _select_content(output: ReferenceOutput, syntax: OutputSyntax) -> ReferenceOutput:
-    """A history records the content of each event, and neither reasoning nor tool calls."""
+def _compare_items(stream: StreamRecord, output: ReferenceOutput, syntax: OutputSyntax) -> str | None:
     parser, token_deltas = output.parse_output(syntax)
     texts = [
         "".join(text for index, text in deltas if parser.items[index].kind == "content") for deltas in token_deltas
     ]
     finish_reason = parser.convert_finish_reason(output.finish_reason)
-    return replace(output, texts=texts[:-1], text="".join(texts), finish_reason=finish_reason)
+    content = replace(output, texts=texts[:-1], text="".join(texts), finish_reason=finish_reason)
+    reasoning = "".join(item.get_text() for item in parser.items if item.kind == "reasoning")
+    tool_calls = [ToolCall(item.name, item.get_text()) for item in parser.items if item.kind == "call"]
+    return describe_mismatch(stream, content) or describe_item_mismatch(stream, reasoning, tool_calls)
