@@ -94,7 +94,11 @@ async def test_size_file_is_private_and_expires(tmp_path):
 
 @pytest.mark.parametrize(
     ("statistics", "text"),
-    [({"request_log_writable": 0}, "unable to write"), ({"request_log_has_backlog": 1}, "copying")],
+    [
+        ({"request_log_writable": 0}, "unable to write"),
+        ({"request_log_has_backlog": 1}, "copying"),
+        ({"request_log_damaged_files": 1}, "damaged"),
+    ],
 )
 def test_store_problem_of_another_entry_node_degrades_the_cluster(cluster, statistics, text):
     start_cluster(cluster, 1)

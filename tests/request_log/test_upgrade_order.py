@@ -1,10 +1,13 @@
 """An upgrade from formats 1 to 3 is safe in any order, with late stores, and after a rollback."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
 from tests.support.entry import UNIX_TIME, shorten_tombstones
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.old_formats import count_old_rows, create_old_disk, get_address, get_store_id
 from tests.support.upgrades import (
     CANCELLED,
@@ -68,6 +71,14 @@ def test_delete_wins_although_two_outdated_stores_import_first(cluster, outdated
         cluster.start_stores(0, 1)
     cluster.wait_for_import()
     assert [read_status(node) for node in cluster.nodes] == ["erased"] * 4
+
+
+@pytest.mark.xfail(raises=KnownBugError, reason="two outdated stores cannot tell that their roster is outdated")
+def test_two_outdated_stores_that_start_alone_serve_no_deleted_request(cluster):
+    cluster.create_disks([create_row()], [create_row()], [create_row(outcome=DELETED)])
+    node = cluster.start_stores(0, 1)[0]
+    with expect_symptom(match="completed"), suppress(UnavailableError):
+        assert read_status(node) == "erased"
 
 
 @pytest.mark.parametrize("outcome", [COMPLETED, CANCELLED])
