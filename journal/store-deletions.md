@@ -7,7 +7,7 @@ and the import that deletes, replaces or ignores a row or a file. The deletions 
 
 | Place | What goes | Proof |
 |---|---|---|
-| `Store.open`, `Store._recover_database` → `damaged_files.rename_database` | The database, by a rename | The load or the repair failed three times, and every byte was read after each failure. The store becomes unproven or gets a new id, so it answers for nothing. The file stays. |
+| `Store.open`, `Store._recover_database` → `damaged_files.rename_database` | The database, by a rename | The load or the repair failed three times, and every byte was read after each failure. The store becomes unproven or gets a new id, so it answers for nothing. Its intact rows are copied into the new database, and the file stays. |
 | `DamagedFileCleaner` → `damaged_files.erase_file` | `requests.sqlite3.damaged-N` | Every group has all its members proven and is not in doubt, and no import waits. A group predates the reset, or `retention_s` has passed since. |
 | `WriteAheadLog.truncate` | The write-ahead log | SQLite truncates it only after a complete, fsynced checkpoint. A read error raises first. |
 | `WriteAheadLog.truncate` | The unallocated bytes of leaf pages | The page was just read from the checkpointed file, and its header excludes them. |
@@ -20,6 +20,7 @@ and the import that deletes, replaces or ignores a row or a file. The deletions 
 | Place | What goes | Proof |
 |---|---|---|
 | `Store._repair_database` → `tables.repair_tables` | Rows and group states | They were read, and failed their checksums. The store is unproven, and its votes say that it has lost rows. |
+| `salvage_rows` | Rows are left in the damaged file | They are damaged, unreachable, without a group, or in an old format. Every group is first marked as having lost rows. |
 | `Store.pop_metadata` | A value is ignored | It failed its checksum or its decoding, and an event says so. A damaged `previous_version` still marks old data. |
 | `Store.write_metadata(key, None)` | One value | Its owner asks for it. |
 | `Importer.import_request` → `old_rows.delete_rows` | A request's old rows | A majority has the register. That was merged from these rows, or has an outcome, or the rows have none. |

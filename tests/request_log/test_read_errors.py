@@ -43,7 +43,7 @@ def damage_table(node):
 
 def damage_schema(node):
     node.process.kill()
-    node.disk.flip_bit(b"staged_for INTEGER")
+    node.disk.flip_bit(b"TABLE groups")
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -141,6 +141,72 @@ def test_damaged_files_with_the_only_copies_are_kept_for_the_retention(cluster, 
     cluster.world.run_for(10)
     assert [count_damaged_files(node) for node in nodes] == [1, 1, 1]
     cluster.wait_until(lambda: not any(node.disk.damaged_images for node in nodes), 30)
+
+
+def test_damaged_page_on_every_disk_costs_no_intact_request(cluster):
+    first = cluster.nodes[0]
+    answer, running, deleted = first.complete_request("a"), first.create_request("b"), first.complete_request("c")
+    first.run(first.log.erase_request(deleted))
+    cluster.world.run_for(1)
+    for node in (nodes := cluster.nodes):
+        damage_table(node)
+    nodes = [cluster.restart_node(node) for node in nodes]
+    cluster.world.run_for(15)
+    assert len(cluster.world.get_events("request_log_database_reset")) == 3
+    assert [nodes[0].read_request(each).status for each in (answer, running, deleted)] == [
+        "decided",
+        "running",
+        "erased",
+    ]
+
+
+@pytest.mark.parametrize("page_kind", ["leaf", "root"])
+async def test_reset_keeps_the_rows_outside_a_damaged_page(tmp_path, page_kind):
+    registers = [create_request(f"key-{index}", b"body %03d " % index * 20) for index in range(300)]
+    async with open_log(tmp_path) as log:
+        await log.write_registers(registers)
+        query = "SELECT rootpage, page_size FROM sqlite_master, pragma_page_size WHERE name = 'registers'"
+        root_number, page_bytes = await log.store.run_transaction(lambda each: each.execute(query).fetchone())
+    data = bytearray((path := tmp_path / DATABASE_NAME).read_bytes())
+    offset = (data.index(b"body 150") // page_bytes if page_kind == "leaf" else root_number - 1) * page_bytes
+    lost_count = sum(b"body %03d" % index in data[offset : offset + page_bytes] for index in range(300))
+    data[offset : offset + page_bytes] = bytes(page_bytes)
+    path.write_bytes(data)
+    async with open_log(tmp_path) as log:
+        with pytest.raises(DiskError):
+            await log.read_registers(["key-150"])
+        await log.store.probe_disk()
+        kept = await log.read_registers(register.key for register in registers)
+    assert all(register in registers for register in kept)
+    assert len(kept) >= (300 - lost_count - 2 if page_kind == "leaf" else 0)
+    assert len(damaged_files.list_names(path)) == 1 and log.store.is_writable
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(40))
+def test_random_damaged_pages_give_right_answers_or_none(seed):
+    generator = random.Random(seed)
+    with LogCluster(seed) as cluster:
+        first = cluster.start().nodes[0]
+        requests = [first.complete_request(f"key-{index}") for index in range(30)]
+        for request in requests[:10]:
+            first.run(first.log.erase_request(request))
+        cluster.world.run_for(1)
+        for node in (nodes := generator.sample(cluster.nodes, seed % 3 + 1)):
+            node.process.kill()
+            image = bytearray(node.disk.image)
+            offset = generator.randrange(8, len(image) // 1024) * 1024
+            image[offset : offset + 1024] = bytes(1024)
+            node.disk.image = node.disk.durable_image = bytes(image)
+        for node in nodes:
+            cluster.restart_node(node)
+        cluster.world.run_for(30)
+        statuses = {}
+        for index, request in enumerate(requests):
+            with suppress(UnavailableError):
+                statuses[index] = cluster.nodes[0].read_request(request).status
+        assert statuses == {index: "erased" if index < 10 else "decided" for index in statuses}
+        assert len(statuses) == 30 or len(nodes) > 1
 
 
 def test_erasure_zeroes_only_the_damaged_files(tmp_path):

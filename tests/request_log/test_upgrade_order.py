@@ -153,7 +153,6 @@ def test_store_that_damage_has_emptied_counts_as_missing(cluster, is_running):
     cluster.create_disks([create_row()], [create_row(outcome=DELETED)], [create_row(outcome=DELETED)])
     (damaged,) = cluster.start_stores(1)
     damaged.run(damaged.log.context.store._reset_database())
-    damaged.run(damaged.log.context.store._migrate_schema(0))
     damaged.run(damaged.log.context.store.probe_disk())
     if not is_running:
         cluster.restart_node(damaged)

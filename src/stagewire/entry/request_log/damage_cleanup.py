@@ -36,7 +36,7 @@ class DamagedFileCleaner:
     def _is_content_replicated(self) -> bool:
         """Return whether every request of the damaged files is on all members of its group, or has expired."""
         context, views = self._context, self._context.views.active_views
-        if not self._store.is_writable or context.stores.is_discovering or context.old_roster.pending_stores:
+        if context.stores.is_discovering or context.old_roster.pending_stores:
             return False
         for group_id, view in views.items():
             if context.groups.count_proven_members(view) < len(view.members):

@@ -9,11 +9,12 @@ from pathlib import Path
 WRITE_CHUNK_BYTES = 2**20
 
 
-def rename_database(database_path: Path) -> None:
+def rename_database(database_path: Path) -> Path:
     damaged_path = f"{database_path}.damaged-{time.time_ns()}"
     for suffix in ("-wal", ""):
         with suppress(FileNotFoundError):
             os.rename(f"{database_path}{suffix}", damaged_path + suffix)
+    return Path(damaged_path)
 
 
 def list_names(database_path: Path) -> list[str]:

@@ -68,6 +68,9 @@ class Disk(Protocol):
     async def reset_database(self) -> None:
         """Set the damaged database aside, after all earlier transactions, and continue with an empty one."""
 
+    async def read_damaged_database(self, function: Callable[[sqlite3.Connection], T]) -> T:
+        """Run `function`, which must only read, on the database that the last `reset_database` set aside."""
+
     async def list_damaged_files(self) -> list[str]:
         """Return the names of the files that `reset_database` has set aside, also in earlier runs."""
 
@@ -103,6 +106,7 @@ class SqliteDisk:
     def __init__(self, data_directory: Path, directory_descriptor: int, resources: ExitStack) -> None:
         self._path = data_directory / DATABASE_NAME
         self._directory_descriptor = directory_descriptor
+        self._damaged_path: Path | None = None
         self._database: _Database | None = None  # None while the file is damaged or unreadable.
         try:
             self._open_database()
@@ -138,6 +142,16 @@ class SqliteDisk:
 
     async def read_files(self) -> None:
         await self.run_transaction(mark_read, durable=False)
+
+    async def read_damaged_database(self, function: Callable[[sqlite3.Connection], T]) -> T:
+        def read_database(path: Path) -> T:
+            with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as connection:
+                connection.text_factory = decode_text
+                connection.execute("PRAGMA locking_mode = EXCLUSIVE")  # It then creates no -shm file.
+                return function(connection)
+
+        assert self._damaged_path is not None
+        return await _run_in_thread(read_database, self._damaged_path)
 
     async def list_damaged_files(self) -> list[str]:
         return await _run_in_thread(damaged_files.list_names, self._path)
@@ -216,7 +230,7 @@ class SqliteDisk:
         if self._is_copying:  # SQLite would close the file after the copy, and then delete the new write-ahead log.
             raise DiskError("a backup is in progress")
         self._close_database()
-        damaged_files.rename_database(self._path)
+        self._damaged_path = damaged_files.rename_database(self._path)
         self._open_database()
 
     def _read_files(self) -> None:
@@ -284,8 +298,8 @@ class SqliteDisk:
             return _commit_group(database, group)
         except Exception as error:
             if database is None:
-                is_damaged = _may_be_damaged(error)
-                return [CorruptionError(str(error)) if is_damaged else convert_error(error) for _ in group]
+                message = f"{self._path} is not a valid database: {error}"
+                return [CorruptionError(message) if _may_be_damaged(error) else convert_error(error) for _ in group]
             with suppress(sqlite3.Error):
                 database.connection.rollback()
             if len(group) > 1:
@@ -308,7 +322,7 @@ def _may_be_damaged(open_error: Exception) -> bool:
 async def _run_in_thread(function: Callable[[Path], T], path: Path) -> T:
     try:
         return await asyncio.to_thread(function, path)
-    except OSError as error:
+    except (OSError, sqlite3.Error, UnicodeDecodeError) as error:
         raise DiskError(str(error)) from error
 
 

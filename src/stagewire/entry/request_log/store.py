@@ -15,6 +15,7 @@ from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError, R
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.disk_timeout import CHECK_INTERVAL_S, DISK_TIMEOUT_S, DiskWatchdog
 from stagewire.entry.request_log.interface import StoreId
+from stagewire.entry.request_log.salvage import salvage_rows
 from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
 
@@ -135,8 +136,13 @@ class Store:
     async def _reset_database(self) -> None:
         self.has_old_data, self.reset_time_s = False, self.get_time_s() if self.store_id else 0.0
         await self._disk.reset_database()
-        self.database_reset.set()
-        self._environment.log.write_event("request_log_database_reset")
+        row_count = 0
+        try:
+            await self._migrate_schema(0)
+            row_count = await salvage_rows(self._disk)
+        finally:
+            self.database_reset.set()
+            self._environment.log.write_event("request_log_database_reset", salvaged_row_count=row_count)
 
     def _renew_incarnation(self) -> None:
         self.incarnation = self._environment.random.getrandbits(62) + 1
@@ -171,7 +177,6 @@ class Store:
                     await self._confirm_damage(self._repair_database)
                 except CorruptionError:
                     await self._reset_database()
-                    await self._migrate_schema(0)
         except DiskError:
             self._repair_at = clock.now() + REPAIR_BACKOFF_FACTOR * (clock.now() - started_at)
             raise

@@ -139,6 +139,13 @@ class _OpenDisk:
         except CorruptionError as error:
             raise ReadError("Input/output error") from error
 
+    async def read_damaged_database(self, function: Callable[[sqlite3.Connection], T]) -> T:
+        try:
+            with closing(_load_image(next(reversed(self._disk.damaged_images.values()), b""))) as connection:
+                return function(connection)
+        except (sqlite3.Error, UnicodeDecodeError) as error:
+            raise DiskError(str(error)) from error
+
     async def list_damaged_files(self) -> list[str]:
         return list(self._disk.damaged_images)
 
