@@ -9,6 +9,7 @@ import msgspec
 
 from stagewire.actor import ActorAddress, ActorSystem, Message
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.damage_cleanup import DamagedFileCleaner
 from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.disk import Disk, DiskError
 from stagewire.entry.request_log.duplicates import DuplicateFinder
@@ -100,6 +101,7 @@ class RequestLog:
         self._importer = Importer(context, self._locator, self._proposer)
         self._maintenance = Maintenance(context, self._actor.transfer)
         self._segment_importer = SegmentImporter(context, self._proposer, self._actor.view_changer)
+        self._file_cleaner = DamagedFileCleaner(context, self._locator, disk)
         self.duplicate_finder = DuplicateFinder(context, self._locator)
         self.subscribe(self.duplicate_finder.handle_row_change)
         self.readiness = ReadinessMonitor(context, self._actor.transfer)
@@ -128,6 +130,7 @@ class RequestLog:
         self._actor.started.set()
         self._maintenance.start()
         self._actor.spawn_task(self._segment_importer.import_segments())
+        self._actor.spawn_task(self._file_cleaner.monitor_files())
         self._actor.spawn_task(self._actor.view_changer.monitor_groups())
 
     def subscribe(self, callback: Callable[[RowChange], None]) -> None:
@@ -359,6 +362,7 @@ class RequestLog:
         transfer, store = self._actor.transfer, self.context.store
         return {
             "request_copies_fetched_total": transfer.fetched_row_count,
+            "request_log_damaged_files": self._file_cleaner.file_count,
             "request_log_groups": len(self._views.active_views),
             "request_log_has_backlog": float(transfer.fetching_count > 0 or self.readiness.reports_repair()),
             "request_log_rows_damaged_total": store.damaged_row_count,
