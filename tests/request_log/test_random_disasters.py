@@ -22,7 +22,7 @@ from tests.support.request_log import LogCluster, create_content, generate_keys
 FAULT_DURATION_S = 70.0
 FAULTS = (
     *("split", "split", "heal", "stop", "reboot", "start", "start", "join", "drain", "fill_disk", "fail_fsync"),
-    *("restore", "restore", "destroy", "forget", "forget", "forget"),
+    *("restore", "restore", "destroy", "forget", "forget", "forget", "fail_reads"),
 )
 
 
@@ -90,7 +90,7 @@ class DisasterHistory:
         node.process.kill()
 
     def start_node(self, node, disk=None):
-        node.disk.is_full, node.disk.failing_fsync_count = False, 0
+        node.disk.is_full, node.disk.is_unreadable, node.disk.failing_fsync_count = False, False, 0
         self.machines[node.host] = self.cluster.restart_node(node, disk)
 
     def inject_fault(self, fault):
@@ -126,6 +126,10 @@ class DisasterHistory:
                 subset[0].disk.is_full = True
             case "fail_fsync":
                 subset[0].disk.failing_fsync_count = random.randint(1, 3)
+            case "fail_reads":
+                for node in (node for node in subset if node.is_started):
+                    node.disk.is_unreadable = True
+                    self.world.call_later(random.uniform(0.5, 10), setattr, node.disk, "is_unreadable", False)
             case "forget" if (node := subset[0]).is_started and node.process.is_alive:
                 for other in nodes:
                     node.process.spawn(self.ignore_refusal(node.log.forget_store, other.address))

@@ -342,6 +342,7 @@ class FaultInjector:
             return None
         entry = self._abandoned_entries.pop(self._random.randrange(len(self._abandoned_entries)))
         entry.disk.lose_power()
+        entry.disk.is_unreadable = False
         self._disk_lost_at = self._world.now
         self._discarded_disks = [disk for disk in self._discarded_disks if disk is not entry.disk]
         self._cluster.start_entry(entry.disk, host=self._sites.add_host("entry", entry.site), site=entry.site)
@@ -362,6 +363,26 @@ class FaultInjector:
     def _inject_hung_disk(self, target: EntryMachine) -> Undo:
         target.disk.is_hung = True
         return partial(setattr, target.disk, "is_hung", False)
+
+    def _inject_unreadable_disk(self, target: EntryMachine) -> Undo:
+        """Every read fails on some or all disks, although their files are intact."""
+        entries = [entry for entry in self._cluster.entries if entry.is_started]
+        disks = [entry.disk for entry in entries if entry is target or self._random.random() < 0.5]
+        for disk in disks:
+            disk.is_unreadable = True
+        undo_functions = [partial(setattr, disk, "is_unreadable", False) for disk in disks]
+        return lambda: [undo() for undo in undo_functions]
+
+    def _inject_forget(self, target: EntryMachine) -> Undo | None:
+        """The operator forgets the destroyed machines in the middle of the other faults."""
+        entries = (each for each in self._cluster.machines if isinstance(each, EntryMachine))
+        last_entries = {entry.process.address: entry for entry in entries}  # An address may have been used again.
+        if not (
+            addresses := sorted(each for each in self.lost_addresses if last_entries[each] in self._abandoned_entries)
+        ):
+            return None
+        target.process.spawn(target.node.forget_stores(addresses))
+        return lambda: None
 
     def _inject_entry_partition(self, target: Machine) -> Undo:
         """Each side has half of the entry nodes."""
@@ -455,6 +476,7 @@ class FaultInjector:
                 self._cluster.start_stage(target.stage_index, target.pipeline, host=host, site=target.site)
             else:
                 target.disk.is_full, target.disk.failing_fsync_count = False, 0  # Either makes a start fail.
+                target.disk.is_unreadable = False
                 if is_interrupted := target.disk in self._discarded_disks and not target.has_drained:
                     self._discarded_disks.remove(target.disk)
                 next_disk = target.disk if disk is None or is_interrupted else disk

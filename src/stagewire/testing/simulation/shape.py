@@ -86,6 +86,8 @@ STORE_KINDS = (
 )
 FIRST_EXPIRY_SEED = 2_000_000  # From this seed on, requests have priority classes, and expire during the run.
 FIRST_DRAFT_SEED = 3_000_000  # From this seed on, streams have draft tokens, and resumes carry token ids.
+FIRST_RECOVERY_SEED = 4_000_000  # From this seed on, the request log's faults include `RECOVERY_KINDS`.
+RECOVERY_KINDS = ("unreadable_disk", "power_loss", "old_disk", "empty_disk", "forget")
 LOSS_KINDS = ("site_loss", "double_loss", "returning_disk")  # Without other faults, these must need no operator.
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
@@ -152,6 +154,9 @@ def _choose_fault_weights(random: Random, seed: int) -> dict[str, int]:
 
 def choose_shape(seed: int) -> RunShape:
     """Each run enables a random subset of the fault kinds, because one kind can mask the bugs that another finds."""
+    if seed >= FIRST_RECOVERY_SEED:
+        shape = _choose_store_shape(seed)
+        return dataclasses.replace(shape, fault_weights=shape.fault_weights | dict.fromkeys(RECOVERY_KINDS, 3))
     if seed >= FIRST_DRAFT_SEED:
         return _choose_draft_shape(seed)
     if seed >= FIRST_EXPIRY_SEED:
