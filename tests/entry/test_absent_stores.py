@@ -4,7 +4,6 @@ import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log import tables
-from stagewire.entry.request_log.disk import CorruptionError
 from stagewire.entry.request_log.registers import RowState
 from tests.support.entry import EntryCluster, list_missing_addresses
 
@@ -267,7 +266,7 @@ def test_rebuild_of_the_indexes_may_outlast_the_disk_timeout(monkeypatch):
 
         monkeypatch.setattr(tables, "repair_tables", repair_slowly)
         store = entry.node.service.log.context.store
-        entry.process.run(store._handle_disk_error, CorruptionError("database disk image is malformed"))
+        entry.process.run(store._handle_disk_error, tables.DamagedRowError())
         cluster.wait_until(lambda: cluster.sum_statistic("request_log_writable") == 3, 15)
         assert repair_times == [pytest.approx(cluster.world.now - 8, abs=1)]
         cluster.verify_stored_request(entry, request_id)
