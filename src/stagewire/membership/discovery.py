@@ -48,6 +48,10 @@ class Discovery:
         """Return whether a seed has answered a ping, but has never become a member."""
         return address in self._seed_ids and self._seed_ids[address] not in self._table.records
 
+    def list_unanswered_seeds(self) -> list[Address]:
+        """Return the configured seeds that have answered no ping of this process."""
+        return [address for address in self._seeds if address not in self._seed_ids]
+
     def get_seed_silence_s(self) -> float:
         """Return the time since any configured seed was alive. This node may be one."""
         if len(self._seeds) < len(set(self.configured_seeds)) or any(map(self._is_seed_alive, self._seeds)):
