@@ -4,7 +4,7 @@ import pytest
 
 from stagewire.entry.request_log.registers import RowState
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.entry import EntryCluster
+from tests.support.entry import EntryCluster, list_hosts
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
@@ -20,20 +20,40 @@ def test_request_is_counted_although_the_creator_of_its_outcome_dies():
         assert len(cluster.world.get_events("request_finished")) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a node that dies just after a decision reports nothing")
-def test_request_is_counted_although_its_node_dies_just_after_the_decision():
-    with EntryCluster().start() as cluster:
-        entry, holder, _ = cluster.entries
+@pytest.mark.parametrize(("entry_count", "is_restarted"), [(3, False), (3, True), (2, True), (5, False)])
+def test_request_is_counted_although_its_node_dies_just_after_the_decision(entry_count, is_restarted):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        entry, holder, *_ = cluster.entries
         cluster.accept_request(entry, "request")
         hosts = [each.host for each in cluster.entries[1:]]
         assert cluster.world.run_until(lambda: not entry.node.service.list_active_states(), 5, interval_s=0)
         cluster.network.add_conditions(LinkConditions(delay_s=0.1), hosts, [entry.host], one_way=True)  # The grants.
         cluster.world.run_for(0.05)
         entry.process.kill()
-        cluster.world.run_for(5)
-        cluster.verify_request(holder, "request")
-        with expect_symptom():
+        if is_restarted:
+            cluster.restart_entry(entry)
+        for _ in range(3):
+            cluster.world.run_for(5)
             assert len(cluster.world.get_events("request_finished")) == 1
+        cluster.verify_request(holder, "request")
+
+
+@pytest.mark.parametrize("fault", ["kill", "partition"])
+def test_request_is_counted_once_although_its_node_fails_just_after_the_report(fault):
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        cluster.network.add_conditions(LinkConditions(delay_s=0.1), [entry.host], list_hosts(others), one_way=True)
+        cluster.accept_request(entry, "request")
+        assert cluster.world.run_until(lambda: cluster.world.get_events("request_finished"), 5, interval_s=0)
+        if fault == "kill":
+            cluster.world.run_for(0.01)
+            entry.process.kill()
+        else:
+            cluster.isolate_machines(entry)
+        cluster.world.run_for(30)
+        cluster.network.heal()
+        cluster.world.run_for(10)
+        assert len(cluster.world.get_events("request_finished")) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the grants of a report are only in memory")

@@ -89,6 +89,7 @@ class QueryReply(msgspec.Struct, array_like=True, gc=False):
     clients: list[tuple[NodeId, str]] = []  # With the owner.
     is_cancelling: bool = False
     running_view: tuple[int, int] | None = None  # The id and majority of `RequestLog.find_running_view`.
+    recorded_on: tuple[str, ...] = ()  # As in `Follower`.
 
 
 class QueryReplyBatch(Message, tag="query_reply_batch"):
@@ -113,6 +114,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     finished_at: float  # Tells the outcome from that of a later request with the same id.
     is_proposer: bool
     claim_id: int
+    replaced_id: int = 0  # A claim whose process has ended. A member that has not seen it closed grants this one.
 
 
 class ClaimBatch(Message, tag="claim_batch"):
@@ -121,6 +123,13 @@ class ClaimBatch(Message, tag="claim_batch"):
 
 class GrantBatch(Message, tag="grant_batch"):
     items: list[tuple[int, int]]  # The id of each claim, and of the one that was granted.
+    is_repeated: bool = False  # The member asks whether the claims are closed.
+
+
+class ClosedClaims(Message, tag="closed_claims"):
+    """The sender has reported these outcomes, or another node has won them."""
+
+    claim_ids: list[int]
 
 
 def split_batch(items: Iterable[T], get_tokens: Callable[[T], TokenRange]) -> Iterator[list[T]]:

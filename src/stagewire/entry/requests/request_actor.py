@@ -28,9 +28,7 @@ from stagewire.entry.requests.follower_table import RANK_DELAY_S, FollowerTable,
 from stagewire.entry.requests.messages import (
     REQUEST_ACTOR_ID,
     CancelRequest,
-    ClaimBatch,
     ForwardedProgress,
-    GrantBatch,
     Progress,
     ProgressBatch,
     QueryBatch,
@@ -56,8 +54,6 @@ class RequestActor(Actor):
         QueryBatch,
         QueryReplyBatch,
         CancelRequest,
-        ClaimBatch,
-        GrantBatch,
     )
 
     def __init__(
@@ -115,10 +111,6 @@ class RequestActor(Actor):
                     self.send(sender, QueryReplyBatch(batch))
             case QueryReplyBatch():
                 self.queries.handle_replies(sender.node_id, message.items)
-            case ClaimBatch():
-                self.send(sender, self.driver_table.finish_reporter.grant_claims(message))
-            case GrantBatch():
-                self.driver_table.finish_reporter.handle_grants(sender.node_id, message)
 
     async def handle_call(self, sender: ActorAddress, message: CancelRequest) -> Message:
         return await self.canceller.stop_request(message)
