@@ -53,6 +53,28 @@ async def test_proxy_forwards_conversation_headers(api, is_streaming):
     assert len(namespaces) == 1
 
 
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize(
+    ("headers", "is_best_effort"),
+    [
+        ({}, True),
+        ({"Idempotency-Key": "key"}, False),
+        ({"Idempotency-Key": "key", "X-Idempotency-Best-Effort": "true"}, True),
+    ],
+)
+async def test_only_a_generated_key_is_best_effort_by_default(api, is_streaming, headers, is_best_effort):
+    async with open_proxy_session(api.url) as session:
+        await (await session.post("/v1/completions", json={**BODY, "stream": is_streaming}, headers=headers)).read()
+    assert api.service.submissions.get_nowait().record.is_key_best_effort == is_best_effort
+
+
+async def test_resume_of_a_best_effort_key_requires_the_digest(api):
+    headers = {"Idempotency-Key": "key", "X-Idempotency-Best-Effort": "true"}
+    await (await api.session.post("/v1/completions", json=BODY, headers=headers)).read()
+    response = await api.session.post("/v1/completions", json=BODY, headers=headers | {"Last-Event-ID": "1"})
+    assert (response.status, (await response.json())["error"]["param"]) == (400, "X-Request-Digest")
+
+
 async def test_proxy_forwards_the_digest_of_a_resume(api, monkeypatch):
     async def resume_request(request_id, owner, last_event_id, digest, rebuild_record, tokens, *, requires_client):
         digests.append(digest)

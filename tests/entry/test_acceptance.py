@@ -279,11 +279,8 @@ def test_429_reports_whether_lost_stores_may_have_the_request(lost_count, may_ex
         cluster.create_groups(entry, ["request"])
         for other in others[:lost_count]:
             other.process.kill()
-        record, service = cluster.create_record("request"), entry.node.service
         for delay_s in (0.1, 10):
             cluster.world.run_for(delay_s)
             with pytest.raises(OverloadedError) as error:
-                entry.process.run_until_complete(
-                    service.submit_request(record, is_idempotent=True, check_quota=refuse_request)
-                )
+                cluster.submit_record(entry, cluster.create_record("request"), check_quota=refuse_request)
             assert error.value.may_exist == may_exist

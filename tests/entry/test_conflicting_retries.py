@@ -79,6 +79,18 @@ def test_resume_is_refused_if_the_other_side_is_unknown(has_date):
             resume_without_digest(first)
 
 
+def test_resume_is_refused_while_two_seeds_have_never_answered():
+    with EntryCluster() as cluster:
+        cluster.seeds = [f"entry-{index}:7000" for index in range(5)]
+        cluster.start(entry_count=3)
+        cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, is_best_effort=False, max_tokens=400)
+        with pytest.raises(UnavailableError, match="--seeds"):
+            resume_without_digest(cluster.entries[0])
+        cluster.start_entry(host="replacement")
+        cluster.world.run_for(5)
+        assert resume_without_digest(cluster.entries[0]).texts
+
+
 def test_last_of_three_entry_nodes_resumes_a_prompt_with_a_date():
     with EntryCluster().start() as cluster:
         first, second, last = cluster.entries

@@ -93,7 +93,7 @@ def test_unknown_id_is_denied_after_two_stores_were_replaced_at_new_addresses():
                 cluster.find_request(cluster.entries[0], key)
 
 
-def test_prompt_with_a_date_needs_its_digest_after_two_stores_were_replaced():
+def test_prompt_with_a_date_resumes_without_a_digest_after_two_stores_were_replaced():
     with EntryCluster().start() as cluster:
         entry, *others = cluster.entries
         for other in others:
@@ -103,8 +103,4 @@ def test_prompt_with_a_date_needs_its_digest_after_two_stores_were_replaced():
         service, record = entry.node.service, replace(cluster.create_record("request"), has_date=True)
         state = entry.process.run_until_complete(service.submit_request(record, is_idempotent=True))
         cluster.wait_until(lambda: state.texts)
-        with pytest.raises(UnavailableError, match="X-Request-Digest"):  # The two may be cut off, with another run.
-            entry.process.run_until_complete(service.resume_request("request", record.principal, 0))
-        assert entry.process.run_until_complete(
-            service.resume_request("request", record.principal, 0, state.digest)
-        ).texts
+        assert entry.process.run_until_complete(service.resume_request("request", record.principal, 0)).texts

@@ -4,8 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
-from tests.support.entry import EntryCluster, list_hosts
-from tests.support.known_bugs import KnownBugError, expect_symptom
+from tests.support.entry import EntryCluster, create_key_in_shard, list_hosts
 
 
 @pytest.fixture
@@ -91,13 +90,15 @@ def test_retry_of_a_write_that_only_the_minority_has_is_accepted_in_a_new_group(
     cluster.verify_request(members[1], "key")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a node outside the group keeps nothing of an ended request"
-)
-def test_retry_on_the_node_that_ran_the_request_finds_it_without_any_member(cluster):
-    _, others = split_entries(cluster)
-    first = cluster.accept_request(others[0], "key", is_idempotent=True, max_tokens=3)
+def test_own_key_that_no_member_can_find_is_refused_only_without_a_majority(cluster):
+    members, others = split_entries(cluster)
+    options = {"is_idempotent": True, "is_best_effort": False, "max_tokens": 3}
+    first = cluster.accept_request(others[0], "key", **options)
     cut_off_entries(cluster, *others)
-    retry = cluster.accept_request(others[0], "key", is_idempotent=True, max_tokens=3)
-    with expect_symptom():
-        assert retry.record.request_id == first.record.request_id
+    with pytest.raises(UnavailableError, match="cannot tell whether") as error:
+        cluster.accept_request(others[0], "key", **options)
+    assert error.value.may_exist
+    assert cluster.accept_request(members[0], "key", **options).record.request_id == first.record.request_id
+    cluster.accept_request(members[0], create_key_in_shard("key"), **options)
+    cluster.accept_request(others[0], "unkeyed")
+    cluster.accept_request(others[0], "generated", is_idempotent=True)

@@ -84,15 +84,18 @@ class EntryCluster(SimulatedCluster):
         client_ids = {client.record.request_id: client.request_id for client in self.clients}
         return (client_ids | self._request_ids).get(key, key)
 
-    def submit_record(self, entry, record, *, is_idempotent=True, **options):
+    def submit_record(self, entry, record, *, is_idempotent=True, is_best_effort=True, **options):
+        """By default the key is like one that the proxy generates. A caller's own key is not `is_best_effort`."""
+        record = replace(record, is_key_best_effort=is_best_effort)
         call = entry.node.service.submit_request(record, is_idempotent=is_idempotent, **options)
         state = entry.process.run_until_complete(call)
         self._request_ids.setdefault(record.request_id, state.record.request_id)
         self._records.setdefault(state.record.request_id, record)
         return state
 
-    def accept_request(self, entry, key, *, is_idempotent=False, **fields):
-        return self.submit_record(entry, self.create_record(key, **fields), is_idempotent=is_idempotent)
+    def accept_request(self, entry, key, *, is_idempotent=False, is_best_effort=True, **fields):
+        record = self.create_record(key, **fields)
+        return self.submit_record(entry, record, is_idempotent=is_idempotent, is_best_effort=is_best_effort)
 
     def complete_requests(self, request_count, prefix="finished"):
         """Return their keys."""

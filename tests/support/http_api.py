@@ -156,8 +156,8 @@ class ScriptedService:
             state.set_outcome(Outcome("cancelled"))
         return state
 
-    async def delete_request(self, request_id, principal, prepare_erasure):
-        await prepare_erasure((await self.cancel_request(request_id, principal)).record)
+    async def delete_request(self, request_id, principal):
+        await self.prepare_erasure((await self.cancel_request(request_id, principal)).record)
         del self.states[request_id]
         self.erased_ids.add(request_id)
 

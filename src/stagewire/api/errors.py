@@ -7,6 +7,8 @@ import msgspec
 RETRY_HEADERS = {"Retry-After": "1"}
 ERASED_HEADER = "X-Request-Erased"  # Tells the 404 of an erased request from that of an unknown or foreign one.
 IDEMPOTENCY_HEADER = "Idempotency-Key"
+# With the value `true`, a prompt is accepted even if an earlier run of its key cannot be excluded.
+BEST_EFFORT_HEADER = "X-Idempotency-Best-Effort"
 MAY_EXIST_HEADER = "X-Request-May-Exist"  # On a 408 or 503 after which an attempt of the prompt may still run.
 MAY_EXIST_HEADERS = {MAY_EXIST_HEADER: "true"}
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}

@@ -22,7 +22,7 @@ from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
 from stagewire.api.cache_generations import CacheGenerations
 from stagewire.api.compilation_queue import CompilationQueue
 from stagewire.api.context import ApiContext
-from stagewire.api.errors import ApiError, InvalidRequestError
+from stagewire.api.errors import BEST_EFFORT_HEADER, MAY_EXIST_HEADERS, ApiError, InvalidRequestError
 from stagewire.api.fields import RequestFields, may_have_schema
 from stagewire.api.formats.interface import OutputFormat, get_error, get_provisional_fields
 from stagewire.api.item_references import resolve_references
@@ -98,6 +98,7 @@ class GenerationRoutes:
         self._cache_generations = CacheGenerations(context.exchange, context.service.log)
         self._digest_codec = DigestCodec(context.get_cluster_keys)
         self._resume_codec = ResumeStateCodec(context.get_cluster_keys)
+        self._service.prepare_erasure = self._retire_namespace
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -123,6 +124,10 @@ class GenerationRoutes:
         if last_event_id is not None and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
         is_resume = is_idempotent and (last_event_id is not None or bool(request.headers.get(DIGEST_HEADER)))
+        is_best_effort = request.headers.get(BEST_EFFORT_HEADER, "").lower() == "true"
+        if is_resume and is_best_effort and not request.headers.get(DIGEST_HEADER):
+            message = f"A key with `{BEST_EFFORT_HEADER}` may have two runs, so a resume requires `{DIGEST_HEADER}`."
+            raise InvalidRequestError(DIGEST_HEADER, message)
         submission = await self._read_submission(request, endpoint, caller, is_resume)
         request_id, is_streaming, is_background, record, rebuild_record, segments, tokens = submission
         if is_streaming:
@@ -133,6 +138,7 @@ class GenerationRoutes:
                     request, request_id, caller.owner, last_event_id, rebuild_record, tokens
                 )
             else:
+                record = replace(record, is_key_best_effort=True) if is_best_effort else record
                 state = await _shield_call(self._accept_request(record, is_idempotent, segments))
         del submission, record, rebuild_record, segments, tokens  # They hold the prompt and the body.
         request_id = state.record.request_id
@@ -157,7 +163,8 @@ class GenerationRoutes:
         else:
             record = replace(record, cache_namespace=segments.namespace)
         state = await self._quotas.submit_request(record, is_idempotent=is_idempotent)
-        if segments is not None and state.record.created_at == record.created_at:  # Otherwise it was a retry.
+        is_new = state.record.created_at == record.created_at  # Otherwise it was a retry.
+        if segments is not None and is_new and state.record.cache_namespace == segments.namespace:
             segments.store_segments(get_lifetime_s(self._context.config.entry.retention_s, record.is_stored))
         return state
 
@@ -181,6 +188,8 @@ class GenerationRoutes:
                 except (ApiError, OverloadedError) as error:
                     if isinstance(error, OverloadedError):
                         error.may_exist = bool(idempotency_key)  # `has_request` is also false if a group is silent.
+                    elif error.status == 503 and idempotency_key:
+                        error.headers = {**error.headers, **MAY_EXIST_HEADERS}
                     # A body that was accepted may be refused later: by another release, or for a deleted item.
                     if not idempotency_key or not await self._service.has_request(key):
                         raise
@@ -280,7 +289,7 @@ class GenerationRoutes:
 
     async def _delete_request(self, object_name: str, request: web.Request) -> web.Response:
         request_id, owner = self._identify_request(request)
-        await _shield_call(self._service.delete_request(request_id, owner, self._retire_namespace))
+        await _shield_call(self._service.delete_request(request_id, owner))
         return web.json_response({"id": request_id, "object": object_name, "deleted": True})
 
     async def _retire_namespace(self, record: RequestRecord) -> None:

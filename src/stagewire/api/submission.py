@@ -56,6 +56,7 @@ def create_record(
         raise ApiError(503, "model_retiring", message, parameter="model", headers=RETRY_HEADERS)
     if parsed.has_token_ids and len(context.models) > 1:
         _check_shared_tokenizer(context.models, model, RequestFields(body).read_value("model"))
+    cache_scope = caller.create_cache_namespace(parsed, request_id)
     record = RequestRecord(
         request_id=request_id,
         principal=caller.principal,
@@ -65,7 +66,7 @@ def create_record(
         prompt_ids=parsed.prompt_ids,
         sampling=parsed.sampling,
         presentation=msgspec.json.encode(parsed.presentation),
-        cache_namespace=caller.create_cache_namespace(parsed, request_id),
+        cache_namespace=cache_scope,
         key_name=caller.name,
         weight=caller.weight,
         priority=min(caller.priority, parsed.max_priority),
@@ -74,6 +75,7 @@ def create_record(
         has_random_id=not is_idempotent,
         has_date=parsed.has_date,
         traceparent=caller.traceparent,
+        has_cache_scope=cache_scope != request_id,
     )
     _check_decodable(record)
     return parsed, record

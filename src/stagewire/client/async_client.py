@@ -8,6 +8,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from stagewire.api.errors import BEST_EFFORT_HEADER, IDEMPOTENCY_HEADER
 from stagewire.api.sse import DIGEST_HEADER
 from stagewire.client.discovery import EntryDiscovery, TrustedHosts
 from stagewire.client.entry_pool import EntryPool, HttpResponse, parse_entry_url
@@ -147,7 +148,9 @@ class AsyncClient:
             headers["Authorization"] = f"Bearer {bearer_token}"
         if body is not None:
             headers["Content-Type"] = "application/json"
-            headers["Idempotency-Key"] = idempotency_key or uuid.uuid4().hex
+            headers[IDEMPOTENCY_HEADER] = idempotency_key or uuid.uuid4().hex
+            if not idempotency_key:  # The caller sees only one run of this key, so a second costs only its computation.
+                headers[BEST_EFFORT_HEADER] = "true"
         return headers
 
     def _start_call(self, headers: Mapping[str, str]) -> EntryPool:

@@ -13,6 +13,7 @@ from stagewire.api.authentication import API_KEY_HEADER, REQUEST_ID_PREFIXES, ch
 from stagewire.api.body_reader import BodyReader
 from stagewire.api.conversation_ids import CONVERSATION_HEADERS
 from stagewire.api.errors import (
+    BEST_EFFORT_HEADER,
     ERASED_HEADER,
     IDEMPOTENCY_HEADER,
     MAY_EXIST_HEADER,
@@ -65,7 +66,8 @@ class _Proxy:
         await self._check_access(request)
         _check_header_encoding(request)
         path = str(request.rel_url)
-        headers = {name: request.headers[name] for name in CONVERSATION_HEADERS if name in request.headers}
+        names = BEST_EFFORT_HEADER, *CONVERSATION_HEADERS
+        headers = {name: request.headers[name] for name in names if name in request.headers}
         if traceparent := read_traceparent(request.headers):
             headers[TRACEPARENT_HEADER] = traceparent
         api_key = read_api_key(request)
@@ -202,7 +204,14 @@ async def _relay_stream(request: web.Request, stream: EventStream) -> web.Stream
 
 def _check_header_encoding(request: web.Request) -> None:
     """aiohttp cannot send bytes that are not UTF-8, and dropping them would make different keys equal."""
-    for name in ("Authorization", API_KEY_HEADER, IDEMPOTENCY_HEADER, DIGEST_HEADER, *CONVERSATION_HEADERS):
+    for name in (
+        "Authorization",
+        API_KEY_HEADER,
+        IDEMPOTENCY_HEADER,
+        BEST_EFFORT_HEADER,
+        DIGEST_HEADER,
+        *CONVERSATION_HEADERS,
+    ):
         try:
             request.headers.get(name, "").encode()
         except UnicodeError:

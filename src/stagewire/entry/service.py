@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext, suppress
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -25,6 +24,7 @@ from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.requests.access import check_stored, open_request
 from stagewire.entry.requests.driver import Phase
 from stagewire.entry.requests.finish_reporter import FinishedRequest
+from stagewire.entry.requests.key_search import KeySearch, create_majority_error
 from stagewire.entry.requests.request_actor import RequestActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.resumer import Resume, Resumer
@@ -33,8 +33,10 @@ from stagewire.entry.scheduler import Dispatcher, ServedModel
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
 from stagewire.entry.token_range import ClientTokens
+from stagewire.pipeline.messages import is_private_namespace
 
 DUPLICATE_CHECK_INTERVAL_S = 1.0
+DRAIN_LOOKUP_TIMEOUT_S = 0.5  # Then the 503 of a draining node says that the prompt may exist.
 
 
 class EntryService:
@@ -46,10 +48,13 @@ class EntryService:
         self.actor = RequestActor(system, self.log, dispatcher, self._state_factory, config)
         self.attached_clients = AttachedClients()
         self.drain_delay_reason: str | None = None  # What `stagewire drain` waits for.
+        # Runs before a request's tombstone is written, and prevents that by raising `UnavailableError`.
+        self.prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None
         self._table = self.actor.driver_table
         self._drivers = self._table.drivers
         self._dispatcher = dispatcher
-        self._resumer = Resumer(self.actor, self._state_factory, self.attached_clients)
+        self._key_search = KeySearch(self.actor)
+        self._resumer = Resumer(self.actor, self._state_factory, self.attached_clients, self._key_search)
         self._retention_s = config.entry.retention_s
         self._accepted_count = 0
         self.demand = DemandMeter(system.environment.clock)
@@ -62,6 +67,7 @@ class EntryService:
     async def start(self) -> None:
         await self.log.start()
         self.actor.start()
+        self._key_search.trace_reader.started.set()
         self.actor.spawn_task(self._erase_duplicates())
 
     def subscribe_finished(self, callback: Callable[[FinishedRequest], None]) -> None:
@@ -94,24 +100,35 @@ class EntryService:
         `check_quota` gets the final record before it takes any capacity, and refuses it by raising `OverloadedError`.
         `requires_client` is as in `resume_request`.
         """
-        self.actor.check_serving()
-        resume = Resume(record.principal, requires_client=requires_client)
+        key, resume = record.request_id, Resume(record.principal, requires_client=requires_client)
         try:
-            location = await self.log.locate_request(record.request_id, is_idempotent=is_idempotent)
+            self.actor.check_serving()
+        except UnavailableError as error:
+            error.may_exist = is_idempotent and await self._may_have_request(key)
+            raise
+        try:
+            location = await self.log.locate_request(key, is_idempotent=is_idempotent)
         except UnavailableError as error:
             error.may_exist = is_idempotent
             with suppress(UnavailableError):
-                if is_idempotent and (state := await self._resumer.resume_accepted(record, resume)):
-                    return state
+                if is_idempotent and (acceptance := self._key_search.find_local_acceptance(key)):
+                    return await self._resumer.resume_accepted(record, resume, acceptance)
             raise
-        try:
-            if location.unread_ids and (
-                state := await self._resumer.resume_accepted(record, resume, location.unread_ids)
-            ):
-                return state
-        except UnavailableError as error:
-            error.may_exist = True
-            raise
+        if is_idempotent and location.existing is None:
+            search = await self._key_search.search_key(key, location.unread_ids)
+            try:
+                if search.has_tombstone:
+                    raise create_majority_error(key)
+                if search.acceptance:
+                    return await self._resumer.resume_accepted(record, resume, search.acceptance)
+                if search.doubt and not (record.is_key_best_effort or search.is_tie):
+                    message = f"cannot tell whether the idempotency key has already run: {search.doubt}"
+                    raise UnavailableError("insufficient_entry_nodes", message)
+            except UnavailableError as error:
+                error.may_exist = True
+                raise
+            if search.doubt:  # A DELETE of the key's other run could not retire a shared namespace of this one.
+                record, location.may_exist = replace(record, cache_namespace=key), True
         request_id = location.request_id
         stored = self._table.observe_request(location.existing)
         if stored is None:
@@ -125,6 +142,14 @@ class EntryService:
         except UnavailableError as error:
             error.may_exist = True
             raise
+
+    async def _may_have_request(self, key: str) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_LOOKUP_TIMEOUT_S):
+                lookup = await self._table.look_up_key(key)
+                is_unknown = lookup.error_message is not None or self._key_search.census.count_competing_nodes(key) > 0
+                return is_unknown or bool(lookup.requests)
+        return True
 
     async def _accept_request(
         self,
@@ -232,24 +257,18 @@ class EntryService:
         await self._end_other_runs(stored, record, self._end_request)
         return self._state_factory.create_final_state(*open_request(request_id, decided, owner))
 
-    async def delete_request(
-        self, request_id: str, owner: str, prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None
-    ) -> None:
+    async def delete_request(self, request_id: str, owner: str) -> None:
         """Cancel the request and erase its content. Return once a majority has fsynced the tombstone."""
-        erase_request = partial(self._erase_request, prepare_erasure=prepare_erasure)
         stored, record = open_request(request_id, await self._table.read_request(request_id), owner)
-        await self._end_other_runs(stored, record, erase_request)
-        await erase_request(stored, record)
+        # Only a run with a private namespace can have another run with a shared one, which must be retired too.
+        must_end_all = record.has_cache_scope and is_private_namespace(record.cache_namespace, record.request_id)
+        await self._end_other_runs(stored, record, self._erase_request, must_end_all=must_end_all)
+        await self._erase_request(stored, record)
 
-    async def _erase_request(
-        self,
-        stored: StoredRequest,
-        record: RequestRecord,
-        prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None,
-    ) -> None:
+    async def _erase_request(self, stored: StoredRequest, record: RequestRecord) -> None:
         if (decided := await self._end_request(stored, record)) is not None:
-            if prepare_erasure is not None:
-                await prepare_erasure(record)
+            if self.prepare_erasure is not None:
+                await self.prepare_erasure(record)
             if decided.status != "erased":
                 await self.log.erase_request(decided)
 
@@ -268,13 +287,23 @@ class EntryService:
         stored: StoredRequest,
         record: RequestRecord,
         end_run: Callable[[StoredRequest, RequestRecord], Awaitable[object]],
+        *,
+        must_end_all: bool = False,
     ) -> None:
-        """Apply `end_run` to the requests with the same idempotency key in the shard's other groups that answer."""
+        """Apply `end_run` to the requests with the same idempotency key in the shard's other groups that answer.
+
+        With `must_end_all`, raise `UnavailableError` if one may remain.
+        """
         if record.has_random_id:
             return
-        for other in (await self._table.look_up_key(parse_request_id(stored.request_id)[0], stored.group_id)).requests:
+        key = parse_request_id(stored.request_id)[0]
+        lookup = await self._table.look_up_key(key, stored.group_id)
+        if must_end_all and (doubt := (await self._key_search.search_key(key, lookup.unread_ids)).doubt):
+            message = f"another run of the idempotency key may have left its prompt in the prefix cache: {doubt}"
+            raise UnavailableError("insufficient_entry_nodes", message)
+        for other in lookup.requests:
             if other.status != "erased":
-                with suppress(UnavailableError):
+                with nullcontext() if must_end_all else suppress(UnavailableError):
                     await end_run(other, load_record(other.content.record))
 
     def check_health(self) -> str | None:

@@ -299,9 +299,8 @@ class Driver:
         content = stored.content
         if self.phase is Phase.ACCEPTING:  # The result of the write follows.
             return
-        is_unverified = self.phase is Phase.UNCONFIRMED and bool(content.record)
-        if is_unverified and load_record(content.record).compute_digest() != self.state.digest:  # A reused key.
-            self._finish_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
+        if self.phase is Phase.UNCONFIRMED and content.record:
+            self._adopt_record(load_record(content.record))
         if content.outcome is not None:
             self._handle_outcome(content.outcome, TokenRange(self.state.digest, 0, content.token_ids, content.logprobs))
         self.confirm_request(stored)
@@ -339,6 +338,13 @@ class Driver:
         is_running = self.proposal is None and self.phase in (Phase.UNCONFIRMED, Phase.RECORDED)
         if is_behind and is_running and not self._tokens.conflicts_with(tokens):
             self._restart_stream(tokens, checkpoint)
+
+    def _adopt_record(self, record: RequestRecord) -> None:
+        """Propose the outcome with the stored `record`: a retry's own has another time, and another cache namespace."""
+        if record.compute_digest() == self.state.digest:
+            self.record = replace(record, prompt_ids=self.record.prompt_ids, dropped_prompt_count=0)
+        else:  # A reused key.
+            self._finish_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
 
     def _should_yield(self, other: DriverStatus, checkpoint: Checkpoint) -> bool:
         status = self.get_status()
@@ -460,6 +466,9 @@ class Driver:
 
     def _handle_outcome(self, outcome: Outcome, tokens: TokenRange) -> None:
         """A client's stream outlasts an expiry, and a refusal that does not hold here. Its end is then provisional."""
+        if outcome.erasure_reason == "deleted" and self.phase is Phase.UNCONFIRMED:  # It may predate this driver.
+            self._handle_absence()
+            return
         is_outlasted = outcome.erasure_reason == "expired" or _is_refutable(outcome)
         if is_outlasted and self._has_local_client and self.proposal is None:
             return

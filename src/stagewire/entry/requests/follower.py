@@ -39,6 +39,7 @@ class Follower:
     check_at: float = 0.0  # No check for a takeover starts earlier.
     tokens: TokenRange = field(default_factory=lambda: TokenRange(""))
     drivers: dict[NodeId, KnownDriver] = field(default_factory=dict)
+    recorded_on: tuple[str, ...] = ()  # Empty until a driver has reported the acceptance.
     client_times: dict[tuple[NodeId, str], float] = field(default_factory=dict)  # When a query announced a resume.
     cancelled_at: float = -math.inf  # When a query announced a cancel.
     avoidable_stall_s: float = 0.0  # Every driver has been stalled for so long, while this node was not.

@@ -45,6 +45,7 @@ class SavedProgress(msgspec.Struct, array_like=True, gc=False):
     pipeline: int | None = None  # These three are as in `Checkpoint`.
     standby: int | None = None
     epoch: int | None = None
+    recorded_on: tuple[str, ...] = ()  # As in `Follower`.
 
 
 class FollowerTable:
@@ -71,7 +72,7 @@ class FollowerTable:
             )
             heard_at = follower.created_at
             status = DriverStatus("", "paused", True, False, "")
-            follower.tokens = saved.tokens
+            follower.tokens, follower.recorded_on = saved.tokens, saved.recorded_on
             follower.drivers[""] = KnownDriver(status, checkpoint, saved.tokens.end_index, heard_at, heard_at)
 
     def build_saved_progress(self) -> dict[str, SavedProgress]:
@@ -80,7 +81,7 @@ class FollowerTable:
             checkpoint = self._choose_saved_checkpoint(follower)
             placement = checkpoint.pipeline, checkpoint.standby, checkpoint.epoch
             saved[request_id] = SavedProgress(
-                follower.tokens, checkpoint.stalled_s, checkpoint.delivered_count, *placement
+                follower.tokens, checkpoint.stalled_s, checkpoint.delivered_count, *placement, follower.recorded_on
             )
         return saved
 
@@ -112,7 +113,7 @@ class FollowerTable:
         running_view = (view.view_id, view.majority) if view else None
         return [
             *(QueryReply(query.query_id, part) for part in parts),
-            QueryReply(query.query_id, last_part, reports, clients, is_cancelling, running_view),
+            QueryReply(query.query_id, last_part, reports, clients, is_cancelling, running_view, follower.recorded_on),
         ]
 
     def handle_batch(self, node_id: NodeId, batch: ProgressBatch) -> None:
@@ -128,7 +129,7 @@ class FollowerTable:
             status = progress.driver or replace(follower.drivers[node_id].status, status="running", is_stalled=False)
             checkpoint = advance_checkpoint(progress.checkpoint, latency_s)
             driver = follower.drivers[node_id] = KnownDriver(status, checkpoint, progress.tokens.end_index, now)
-            follower.heard_at = now
+            follower.heard_at, follower.recorded_on = now, status.recorded_on or follower.recorded_on
             if not _merge_tokens(follower, progress.tokens):
                 incomplete_ids.append(progress.request_id)
             if batch.is_release:

@@ -44,7 +44,7 @@ class ProgressQuery:
         self._required_count = context.get_majority_size(request_id)
         self._deadline = context.clock.now() + QUERY_TIMEOUT_S + context.estimate_delay_s(node_ids)
         self._pending_ids = set(node_ids)
-        self._answered_ids: set[NodeId] = set()
+        self.answered_ids: dict[NodeId, None] = {}
         self._member_ids = set(context.list_members(request_id))
         self._tokens: dict[NodeId, TokenRange] = {}
         self._replies: list[tuple[float, QueryReply]] = []  # With the time at which each was created.
@@ -52,14 +52,14 @@ class ProgressQuery:
 
     @property
     def has_majority(self) -> bool:
-        return len(self._member_ids & self._answered_ids) >= self._required_count
+        return len(self._member_ids.intersection(self.answered_ids)) >= self._required_count
 
     def handle_reply(self, node_id: NodeId, reply: QueryReply) -> None:
         if not self._tokens.setdefault(node_id, TokenRange(reply.tokens.digest)).extend_range(reply.tokens):
             return
         if reply.reports is not None:
             self._replies.append((self._context.clock.now() - self._context.get_round_trip_s(node_id) / 2, reply))
-            self._answered_ids.add(node_id)
+            self.answered_ids[node_id] = None
             self.stop_waiting(node_id)
         if reply.running_view is not None:
             view_id, majority = reply.running_view
@@ -82,7 +82,7 @@ class ProgressQuery:
     def find_acceptance(self) -> tuple[str, tuple[str, ...]] | None:
         """Return the request's digest, which may be empty, and its stores, if a driver has reported its acceptance."""
         digest = max((tokens.digest for tokens in self._tokens.values()), default="")
-        stores = (report.driver.recorded_on for _, reply in self._replies for report in reply.reports or ())
+        stores = (reply.recorded_on for _, reply in self._replies)
         return (digest, recorded_on) if (recorded_on := max(stores, default=())) else None
 
     def merge_replies(self, digest: str, client_tokens: ClientTokens | None = None) -> KnownProgress:

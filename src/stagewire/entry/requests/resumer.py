@@ -2,13 +2,11 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 from msgspec.structs import replace
 
-from stagewire import VERSION_TAG
 from stagewire.entry.errors import (
     STAGE_UNAVAILABLE,
     EntryError,
@@ -20,16 +18,16 @@ from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoredRequest
 from stagewire.entry.requests.access import check_record, check_stored, create_not_found_error, open_request
 from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.follower_table import ANNOUNCEMENT_LIFETIME_S
+from stagewire.entry.requests.key_search import Acceptance, KeySearch, create_majority_error
 from stagewire.entry.requests.progress_query import ProgressQuery
 from stagewire.entry.requests.request_actor import RequestActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.requests.time_slice import TimeSlice
-from stagewire.entry.scheduler import is_model_changing
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
 from stagewire.entry.token_range import ClientTokens
-from stagewire.membership import MemberRecord, MemberStatus
+from stagewire.membership import MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
 
 # A client that has its prompt waits this long for a sign of a majority, plus `RequestContext.estimate_delay_s`.
@@ -47,14 +45,15 @@ class Resume:
 
 
 class Resumer:
-    def __init__(self, actor: RequestActor, state_factory: StateFactory, attached_clients: AttachedClients) -> None:
+    def __init__(
+        self, actor: RequestActor, state_factory: StateFactory, attached_clients: AttachedClients, key_search: KeySearch
+    ) -> None:
         self._actor = actor
         self._log, self._table, self._drivers = actor.log, actor.driver_table, actor.driver_table.drivers
         self._state_factory = state_factory
         self._attached_clients = attached_clients
         self._membership = actor.system.membership
-        self._entry_addresses: set[str] = set()  # Also of the dead nodes that membership has forgotten.
-        self._membership.subscribe(self._handle_member_change)
+        self._key_search = key_search
         self._takeover_slice = TimeSlice(actor.context.clock)
 
     async def resume_request(
@@ -75,57 +74,25 @@ class Resumer:
                 request_id, stored or await self._table.read_request(request_id), query, resume
             )
 
-    async def resume_accepted(
-        self, record: RequestRecord, resume: Resume, unread_ids: Iterable[str] = ()
-    ) -> RequestState | None:
-        """Continue an idempotent retry without a majority, if this node or a member of `unread_ids` saw its acceptance.
+    async def resume_accepted(self, record: RequestRecord, resume: Resume, acceptance: Acceptance) -> RequestState:
+        """Continue an idempotent retry without a majority.
 
         `record.request_id` is the key. A client that got no response, as in a non-streaming call, has no digest.
         The response to a background request is its status, which only a majority knows.
         """
-        acceptance = self._find_acceptance(record.request_id)
-        for request_id in unread_ids:
-            acceptance = acceptance or await self._query_acceptance(request_id)
-        if acceptance is None:
-            return None
         request_id, digest, recorded_on = acceptance
         if record.is_background:
-            raise _create_majority_error(request_id)
+            raise create_majority_error(request_id)
 
         async def rebuild_record() -> RequestRecord:
-            return replace(record, request_id=request_id)
+            """Its namespace is private, because a DELETE retires only that of the stored record."""
+            return replace(record, request_id=request_id, cache_namespace=record.request_id)
 
         state = await self.resume_request(
             request_id, dataclasses.replace(resume, digest=digest or None), rebuild_record
         )
         state.recorded_on = state.recorded_on or list(recorded_on)
         return state
-
-    async def _query_acceptance(self, request_id: str) -> tuple[str, str, tuple[str, ...]] | None:
-        """As `_find_acceptance`, on the members that answer. One drops its follower only after it has the outcome."""
-        with self._actor.queries.start_query(request_id) as query:
-            await query.wait_for_replies()
-            if acceptance := query.find_acceptance():
-                return request_id, *acceptance
-        if (stored := await self._log.read_ended_copy(request_id)) is None:
-            return None
-        if stored.status == "erased":  # A majority may still serve it, so 404 could be wrong.
-            raise _create_majority_error(request_id)
-        return stored.request_id, load_record(stored.content.record).compute_digest(), stored.recorded_on
-
-    def _find_acceptance(self, key: str) -> tuple[str, str, tuple[str, ...]] | None:
-        """Return the id, digest and stores of an unfinished request. A row alone may belong to a failed write."""
-        followers = self._actor.follower_table.followers
-        for request_id in (*self._drivers, *followers):
-            if not (request_id.startswith(key) and parse_request_id(request_id)[0] == key):
-                continue
-            if (driver := self._drivers.get(request_id)) and driver.state.recorded_on:
-                return request_id, driver.state.digest, tuple(driver.state.recorded_on)
-            if follower := followers.get(request_id):
-                for known in follower.drivers.values():
-                    if known.status.recorded_on:
-                        return request_id, follower.tokens.digest, known.status.recorded_on
-        return None
 
     async def resume_stored(
         self,
@@ -198,6 +165,8 @@ class Resumer:
                 if not has_result():
                     raise
             await query.wait_for_replies(deadline)
+        if not has_result():
+            await self._key_search.check_tombstone(request_id, query.answered_ids)
         if read.done() and not isinstance(stored := read.result(), UnavailableError):
             return await self.resume_stored(request_id, stored, query, resume, rebuild_record)
         check_record(record, resume.owner, resume.digest)
@@ -267,42 +236,25 @@ class Resumer:
             raise UnavailableError("insufficient_entry_nodes", message)
         if digest is not None:
             return next((stored for stored, record in records if record.compute_digest() == digest), records[0][0])
-        (stored, record), digests = records[0], {record.compute_digest() for _, record in records}
-        may_have_other_run = lookup.error_message is not None or bool(
-            self._select_silent_addresses(self._entry_addresses)
-        )
-        if len(digests) > 1 or (may_have_other_run and self._may_content_differ(record)):
+        stored, record = records[0]
+        if record.has_random_id:
+            return stored
+        search = await self._key_search.search_key(key, lookup.unread_ids)
+        has_unmet_seeds = self._key_search.census.has_unmet_seeds()
+        has_unread_old_store = lookup.error_message is not None and not lookup.unread_ids
+        may_have_other_run = search.doubt is not None or has_unmet_seeds or has_unread_old_store
+        if may_have_other_run or len({record.compute_digest() for _, record in records}) > 1:
+            remedy += ", or remove the addresses that never answer from --seeds" if has_unmet_seeds else ""
             message = f"cannot tell which model and prompt the client's tokens came from; {remedy}"
             raise UnavailableError("request_conflict", message)
         return stored
 
-    def _may_content_differ(self, record: RequestRecord) -> bool:
-        """Return whether one body may give another record. Releases differ in their grammars and prompts."""
-        entries = self._list_entry_records()
-        versions = {entry.tags.get(VERSION_TAG) for entry in entries} - {None}
-        return not record.has_random_id and (record.has_date or len(versions) > 1 or is_model_changing(entries))
-
     def list_silent_addresses(self) -> list[str]:
         """Return the addresses of the silent entry nodes, if they are enough to have created an unknown group."""
-        entries = self._list_entry_records()
-        return self._select_silent_addresses(
-            {entry.address for entry in entries if entry.status is not MemberStatus.LEFT}
-        )
-
-    def _select_silent_addresses(self, addresses: set[str]) -> list[str]:
-        stores = self._log.stores
-        addresses = addresses - {peer.address for peer in (stores.local_peer, *stores.responsive_peers.values())}
+        stores, entries = self._log.stores, self._membership.get_members(ENTRY_ROLE)
+        addresses = {entry.address for entry in entries if entry.status is not MemberStatus.LEFT}
+        addresses -= {peer.address for peer in (stores.local_peer, *stores.responsive_peers.values())}
         return sorted(addresses) if len(addresses) >= MIN_STORE_COUNT else []
-
-    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
-        if new is not None and new.role == ENTRY_ROLE:
-            if new.status is MemberStatus.LEFT:
-                self._entry_addresses.discard(new.address)
-            else:
-                self._entry_addresses.add(new.address)
-
-    def _list_entry_records(self) -> list[MemberRecord]:
-        return list(self._membership.get_members(ENTRY_ROLE))
 
     def _lacks_majority(self, request_id: str) -> bool:
         """Return whether most members are known to be unreachable, so that no wait is useful."""
@@ -315,11 +267,6 @@ class Resumer:
         stored = await self._log.read_local_request(request_id)
         record = load_record(stored.content.record) if stored and stored.content.record else None
         return record if record and record.prompt_ids else None  # A proposed outcome has replaced the prompt.
-
-
-def _create_majority_error(request_id: str) -> UnavailableError:
-    message = f"the key belongs to request {request_id!r}, whose group has no majority here; use another entry node"
-    return UnavailableError("insufficient_entry_nodes", message)
 
 
 async def _rebuild_during_read(rebuild_record: RecordBuilder, read: asyncio.Future[Any]) -> RequestRecord | None:

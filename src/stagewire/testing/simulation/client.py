@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from stagewire.config import MAX_STAGE_COUNT
 from stagewire.entry.errors import EntryError, RequestErasedError, RequestNotFoundError
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.requests.driver import Phase
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
 from stagewire.entry.token_range import ClientTokens
@@ -52,6 +53,8 @@ class SimulatedClient:
         self.is_provisional = False  # The end of the stream was marked as one that may differ from the status.
         self.resume_by_id_probability = 0.0  # Otherwise a resume carries the prompt and its digest.
         self.has_resume_state = False  # Whether a resume that carries the prompt also carries the token ids.
+        self.has_own_key = False  # Otherwise its key is best-effort, as the proxy's is.
+        self.second_ids: list[str] = []  # Of the runs that its own key got on a node that knew the first run's group.
         self.reports = StatusReports()
         self.handle_tokens: Callable[[SimulatedClient], None] = lambda client: None
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
@@ -174,8 +177,14 @@ class SimulatedClient:
         self.handle_acceptance(self)
 
     async def _submit_request(self, entry: EntryMachine) -> RequestState:
-        record = replace(self.record, created_at=entry.process.clock.get_unix_time())
-        return await entry.node.service.submit_request(record, is_idempotent=True)
+        created_at, service = entry.process.clock.get_unix_time(), entry.node.service
+        record = replace(self.record, created_at=created_at, is_key_best_effort=not self.has_own_key)
+        view = service.log.context.views.active_views.get(parse_request_id(self.request_id)[1] or "")
+        state = await service.submit_request(record, is_idempotent=True)
+        is_findable = view is not None and not view.doubt_until_s and self._world.now < self.min_expiry_time
+        if self.has_own_key and is_findable and state.record.request_id != self.request_id:
+            self.second_ids.append(state.record.request_id)
+        return state
 
     async def _rebuild_record(self) -> RequestRecord:
         return replace(self.record, request_id=self.request_id, created_at=self._created_at)

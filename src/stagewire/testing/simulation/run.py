@@ -252,7 +252,7 @@ class SeededRun:
             self._world.run_for(4 * _CHECK_INTERVAL_S)
 
     def _finish_duplicate_runs(self) -> None:
-        """A key may run once in each group, and a client follows only one run. Wait while another gets tokens."""
+        """A best-effort key may run once in each group, but a client follows one run. Wait while another advances."""
         client_ids = {client.request_id for client in self.cluster.clients}
 
         def count_tokens() -> dict[str, int]:
@@ -293,6 +293,7 @@ class SeededRun:
             stream = client.stream
             expected_codes = [client.expected_error_code, "stage_unavailable"]
             expected_codes += ["cancelled"] * client.is_cancel_requested
+            self._violations += [f"I7: {stream.request_id} ran again as {other_id}" for other_id in client.second_ids]
             if client.has_expired:
                 continue
             if not client.is_accepted:

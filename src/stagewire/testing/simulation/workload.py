@@ -58,6 +58,7 @@ class Workload:
         if self._shape.has_expiry:
             client.min_expiry_time = self._world.now + self._shape.config.entry.retention_s
         client.resume_by_id_probability = 0.5
+        client.has_own_key = len(self._cluster.clients) % 2 == 0
         client.has_resume_state = self._shape.has_resume_state
         client.handle_acceptance = self._handle_acceptance
         for callback in self.submit_callbacks:
