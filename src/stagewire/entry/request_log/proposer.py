@@ -1,13 +1,10 @@
 """Reads and writes one request's register by CASPaxos."""
 
-import asyncio
 import math
 from collections.abc import Awaitable, Callable, Collection
-from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, Ballot, OwnedBallot, StoreId
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import (
@@ -69,21 +66,6 @@ class Proposer:
             return await self._run_round(view, key, counter, lambda value: value)
 
         return await self._retry(group_id, read)
-
-    async def read_decided_copy(self, group_id: str, key: str) -> Result:
-        """Return the latest decided value of any member that answers. Without a majority, it may miss a tombstone."""
-        view, values = self._views.views[group_id], []
-
-        async def read_copy(peer: Peer) -> None:
-            with suppress(QuorumError):
-                operation = ReadRegister(group_id, view.view_id, key)
-                register = (await self._context.calls.call_store(peer, operation, RegisterReply)).register
-                if register.is_decided and register.value:
-                    values.append(register.value)
-
-        peers = filter(None, (self._context.stores.get_peer(member.store_id) for member in view.members))
-        await asyncio.gather(*map(read_copy, peers))
-        return Result(max(values, key=lambda value: value.precedence, default=None), _list_recording_stores(view, ()))
 
     async def update_register(
         self,

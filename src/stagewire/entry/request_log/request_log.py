@@ -172,12 +172,6 @@ class RequestLog:
         """As `LocalRows.find_running_view`."""
         return self.context.rows.find_running_view(request_id)
 
-    async def read_ended_copy(self, request_id: str) -> StoredRequest | None:
-        """Return the ended request, if any member that answers has it. Never serve its content: it may be deleted."""
-        key, group_id = parse_request_id(request_id)
-        assert group_id is not None
-        return decode_result(await self._proposer.read_decided_copy(group_id, key), key, group_id)
-
     async def read_local_request(self, request_id: str) -> StoredRequest | None:
         """Return this store's row of one of `unfinished_ids`, as a `RowChange` would, or None if it cannot."""
         if (group_id := self.context.rows.unfinished_groups.get(request_id)) is None:
@@ -197,7 +191,7 @@ class RequestLog:
             return KeyLookup([], error.message)
         lookup = await self._locator.look_up_key(key, excluded_group_id)
         requests = sorted(lookup.requests, key=lambda request: request.request_id != key)  # An old request first.
-        return KeyLookup(requests, lookup.error_message or error_message)
+        return KeyLookup(requests, lookup.error_message or error_message, lookup.unread_ids)
 
     async def decide_request(self, request: StoredRequest, content: Content, lifetime_s: float) -> StoredRequest | None:
         """Propose `content`, which has an outcome, and which replaces the record. Return the decided request.
