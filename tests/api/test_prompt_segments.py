@@ -46,7 +46,7 @@ async def test_deleted_prompt_is_erased_and_unreachable(api):
     deleted = await send_turn(api)
     assert (await api.session.delete(f"/v1/requests/{deleted.request_id}")).status == 200
     await send_turn(api)
-    assert api.service.segment_store.erased_namespaces == [deleted.cache_namespace]
+    assert api.service.segment_store.erased_namespaces == [f"grammars:{deleted.principal}", deleted.cache_namespace]
     assert api.service.segment_store.found_counts == [0, 0]
 
 

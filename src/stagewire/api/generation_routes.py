@@ -20,11 +20,11 @@ from msgspec.structs import asdict, replace
 from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, Caller
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
 from stagewire.api.cache_generations import CacheGenerations
-from stagewire.api.compilation_queue import CompilationQueue
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import BEST_EFFORT_HEADER, MAY_EXIST_HEADERS, ApiError, InvalidRequestError
 from stagewire.api.fields import RequestFields, may_have_schema
 from stagewire.api.formats.interface import OutputFormat, get_error, get_provisional_fields
+from stagewire.api.grammar_cache import GrammarCache
 from stagewire.api.item_references import resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.message_fields import read_fields
@@ -91,7 +91,7 @@ class GenerationRoutes:
         self._latency = latency
         self._parser_executor = parser_executor
         self._parser_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-        self._compilation_queue = CompilationQueue()
+        self._grammar_cache = GrammarCache(context.segment_store, context.config.entry.retention_s)
         self._body_reader = body_reader
         self._flush_queue = FlushQueue()
         self._render_queue = RenderQueue()
@@ -269,9 +269,7 @@ class GenerationRoutes:
         else:
             parsed, record = await self._run_parser(source.caller, parse_body)
         if parsed.compile_grammar is not None:
-            grammar = await self._compilation_queue.run_compilation(
-                source.caller.principal, parsed.user, parsed.compile_grammar
-            )
+            grammar = await self._grammar_cache.get_grammar(record.principal, record.fingerprint, parsed)
             record = replace(record, sampling=replace(record.sampling, grammar=grammar))
         return parsed, record
 
@@ -294,6 +292,7 @@ class GenerationRoutes:
 
     async def _retire_namespace(self, record: RequestRecord) -> None:
         await self._cache_generations.retire_namespace(record)
+        self._grammar_cache.erase_grammars(record.principal)
         if not is_private_namespace(record.cache_namespace, record.request_id):
             self._context.segment_store.erase_namespace(record.cache_namespace)
 
