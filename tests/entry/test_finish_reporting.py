@@ -56,6 +56,23 @@ def test_request_is_counted_once_although_its_node_fails_just_after_the_report(f
         assert len(cluster.world.get_events("request_finished")) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the open claims of a report are only in memory")
+def test_request_is_counted_although_all_nodes_die_just_before_its_report():
+    with EntryCluster().start() as cluster:
+        entry, *others = entries = list(cluster.entries)
+        cluster.accept_request(entry, "request")
+        assert cluster.world.run_until(lambda: not entry.node.service.list_active_states(), 5, interval_s=0)
+        cluster.network.add_conditions(LinkConditions(delay_s=1.5), list_hosts(others), [entry.host], one_way=True)
+        cluster.world.run_for(1.4)
+        for each in entries:
+            each.process.kill()
+        restarted = [cluster.restart_entry(each) for each in entries]
+        cluster.world.run_for(15)
+        cluster.verify_request(restarted[1], "request")
+        with expect_symptom():
+            assert len(cluster.world.get_events("request_finished")) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the grants of a report are only in memory")
 def test_request_is_counted_once_although_all_nodes_die_just_after_its_report():
     with EntryCluster().start() as cluster:
