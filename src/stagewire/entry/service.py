@@ -144,12 +144,11 @@ class EntryService:
             raise
 
     async def _may_have_request(self, key: str) -> bool:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(DRAIN_LOOKUP_TIMEOUT_S):
-                lookup = await self._table.look_up_key(key)
-                is_unknown = lookup.error_message is not None or self._key_search.census.count_competing_nodes(key) > 0
-                return is_unknown or bool(lookup.requests)
-        return True
+        task = self.actor.spawn_task(self._table.look_up_key(key))  # Never cancelled: it may complete a decision.
+        await asyncio.wait([task], timeout=DRAIN_LOOKUP_TIMEOUT_S)
+        if not task.done() or self._key_search.census.count_competing_nodes(key):
+            return True
+        return task.result().error_message is not None or bool(task.result().requests)
 
     async def _accept_request(
         self,
