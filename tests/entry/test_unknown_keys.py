@@ -213,3 +213,20 @@ def test_other_run_is_erased_with_its_namespace_although_a_third_group_is_blocke
             entry.process.run(views.learn_views, list(timed_views))
         cluster.world.run_for(20)
         assert not cluster.count_copies()["key"] and len(retired) > 1
+
+
+def test_own_key_is_refused_while_one_of_its_groups_imports_rows():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        cluster.create_groups(entry, ["key"])
+        context = entry.node.service.log.context
+        [closed_id] = context.views.active_views
+        entries = list(cluster.entries)
+        restart_two_entries(cluster, is_reboot=True)
+        entry = cluster.restart_entry(entries[2])
+        cluster.world.run_for(5)
+        entry.node.service.log.context.pending_imports.expect_import(closed_id, None, 20)
+        with pytest.raises(UnavailableError, match="cannot tell whether"):
+            submit_key(cluster, entry, is_best_effort=False)
+        cluster.world.run_for(20)
+        submit_key(cluster, entry, is_best_effort=False)

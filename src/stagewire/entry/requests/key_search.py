@@ -34,6 +34,7 @@ class KeySearch:
         self.census = EntryCensus(actor.system.membership, actor.log)
         self._actor = actor
         self._views, self._groups = actor.log.context.views, actor.log.context.groups
+        self._pending_imports = actor.log.context.pending_imports
 
     async def search_key(self, key: str, unread_ids: Iterable[str]) -> SearchResult:
         """`unread_ids` has the id of `key` in each group of its shard that gave no answer."""
@@ -81,8 +82,11 @@ class KeySearch:
             store_ids = view.former_stores or [member.store_id for member in view.members]
             acceptance = Acceptance(ended.request_id, ended.digest, tuple(sorted(store_ids)))
         absent_count = sum(trace.state == RowState.ABSENT and trace.view_id == view.view_id for trace in traces)
-        is_excluded = len(view.members) - absent_count < view.majority
-        doubt = None if is_excluded else self._groups.describe_group(view).message
+        doubt = None
+        if len(view.members) - absent_count >= view.majority:
+            doubt = self._groups.describe_group(view).message
+        elif self._pending_imports.is_pending(group_id):
+            doubt = f"group {group_id} of the request log is importing the rows of an entry node; retry"
         return SearchResult(acceptance, _has_tombstone(traces), doubt)
 
 

@@ -3,11 +3,14 @@
 import asyncio
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.entry.records import load_record
+from stagewire.entry.request_log import tables
+from stagewire.entry.request_log.acceptor import Acceptor
 from stagewire.entry.request_log.batching import Batcher
 from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.disk import DiskError
@@ -44,6 +47,7 @@ class TraceReader(Actor):
         super().__init__(system, TRACE_ACTOR_ID)
         self.started = asyncio.Event()  # Set it after `RequestLog.start`.
         self._stores, self._views, self._rows = log.stores, log.context.views, log.context.rows
+        self._pending_imports = log.context.pending_imports
         self._batcher = Batcher[Peer, str, Trace](self, self._send_reads)
 
     async def read_traces(self, request_id: str, node_ids: Iterable[NodeId]) -> list[Trace]:
@@ -79,17 +83,27 @@ class TraceReader(Actor):
         traces, refused_reads = {}, {}
         replies = await self._rows.run_operations(list(reads.values()))
         for (request_id, read), reply in zip(reads.items(), replies, strict=True):
-            if isinstance(reply, RegisterReply):
+            if isinstance(reply, RegisterReply) and not self._pending_imports.has_local_rows(read.group_id):
                 traces[request_id] = _create_trace(reply.register, read.group_id, read.view_id)
             else:
                 refused_reads[request_id] = read
         if keys := [(read.group_id, read.key) for read in refused_reads.values()]:
             with suppress(DiskError):
                 group_ids = [group_id for group_id, _ in keys]
-                registers = await self._rows.run_transaction(group_ids, lambda acceptor: acceptor.load_registers(keys))
+                registers = await self._rows.run_transaction(group_ids, partial(_load_latest_registers, keys))
                 for request_id, group_id, register in zip(refused_reads, group_ids, registers, strict=True):
                     traces[request_id] = _create_trace(register, group_id, None)
         return list(map(traces.get, request_ids))
+
+
+def _load_latest_registers(keys: list[tuple[str, str]], acceptor: Acceptor) -> list[Register]:
+    """Return the most advanced row of each key, also among the histories that the store has not imported yet."""
+    registers = []
+    for (group_id, key), register in zip(keys, acceptor.load_registers(keys), strict=True):
+        old_keys = [(segment.segment_id, key) for segment in acceptor.groups[group_id].old_segments]
+        old_registers = map(tables.Row.decode_register, tables.read_rows(acceptor.connection, old_keys))
+        registers.append(max([register, *old_registers], key=lambda each: each.state))
+    return registers
 
 
 def _create_trace(register: Register, group_id: str, view_id: int | None) -> Trace:
