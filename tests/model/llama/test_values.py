@@ -49,6 +49,8 @@ ZOD_SCHEMAS = [
     SAFE_INTEGER,
     {"anyOf": [{**STRING, "minLength": 1}, {"type": "array", "items": STRING, "minItems": 1}]},
     {"anyOf": [STRING, {**SAFE_INTEGER, "minimum": 1, "maximum": 5}, {"type": "null"}]},
+    {"anyOf": [{**STRING, "maxLength": 13}, {"type": "array", "items": STRING, "maxItems": 3}]},
+    {"anyOf": [{**STRING, "pattern": "^[^a]"}, {"type": "array", "items": SAFE_INTEGER}]},
     {"type": ["string", "number"]},
     {"anyOf": [{"type": "number", "const": 2023}, {"type": "number", "const": 2024}, {**STRING, "const": "a"}]},
     {"anyOf": [STRING, {"type": "object", "propertyNames": STRING, "additionalProperties": {"type": "boolean"}}]},
@@ -66,6 +68,7 @@ VALUES = [
     *({}, {"a": 1}, {"a": True}, {"</think>": ["</tool_call>"]}, {"city": "Lima", "floor": 9}),
     {"children": [{"children": []}]},
 ]
+STRING_OR_DATES = {"type": ["string", "array"], "items": {**STRING, "format": "date"}}
 ZOD_CLOCK = r"(?:[01]\d|2[0-3]):[0-5]\d(?::[0-5]\d(?:\.\d+)?)?"
 ZOD_TIME = {**STRING, "format": "time", "pattern": f"^{ZOD_CLOCK}$"}
 ZOD_LOCAL_DATE_TIME = {**STRING, "format": "date-time", "pattern": rf"^\d{{4}}-\d\d-\d\dT(?:{ZOD_CLOCK}(?:Z|))$"}
@@ -84,6 +87,7 @@ SCHEMA_VALUES = [
     *((describe_type(annotation), VALUES) for annotation in PYDANTIC_TYPES),
     *((describe_property(schema), VALUES) for schema in ZOD_SCHEMAS),
     (describe_type(datetime.date | None), ["2024-02-29", None]),
+    (describe_type(str | list[datetime.date]), ["[0-9]+ errors", "[a](b)", "[", ["2024-02-29"], [], "2024"]),
     (describe_type(list[datetime.datetime]), [["2024-02-29T23:59:59Z", "2024-01-01T00:00:00.5+01:00"]]),
     (describe_type(uuid.UUID | int), ["12345678-1234-4234-8234-123456789012", 12345678]),
     (describe_type(Annotated[float, Field(multiple_of=0.25)]), [0.75, 1.2345e20, -3]),
@@ -216,6 +220,34 @@ def test_valid_value_reaches_the_client_in_any_tokenization(tmp_path, family):
     assert list_changed_values(tmp_path, family, 0, value_count) == []
 
 
+def check_random_calls(directory, family, seeds):
+    model = create_model(directory, family, [])
+    fragments = [*TEXTS, *list_control_tokens(family), "</parameter>", "\n</parameter>", "</function>", '"', "]", "}"]
+    for seed in seeds:
+        generator = random.Random(seed)
+        schema, values = generator.choice(SCHEMA_VALUES)
+        fields, text, _ = draw_case(family, schema, generator.choice(values), generator)
+        for _ in range(generator.randint(1, 3)):
+            index = generator.randrange(len(text) // 3, len(text))
+            text = text[:index] + generator.choice(fragments) + text[index + generator.randint(0, 2) :]
+        request = model.parse_request(messages=MESSAGES, max_tokens=400, seed=seed, **fields)
+        try:
+            output = model.generate(request, text)
+        except RuntimeError as error:
+            assert "`multipleOf`" in str(error)
+            continue
+        if output.finish_reason == "stop":
+            for kind, value in list_items(output, request.presentation.syntax or OutputSyntax()):
+                if kind == "get" or (kind == "content" and "response_format" in fields):
+                    jsonschema.validate(value if kind == "get" else json.loads(value), schema)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("family", tiny_models.FAMILIES)
+def test_value_is_valid_wherever_the_model_writes_markup(tmp_path, family):
+    check_random_calls(tmp_path, family, range(60))
+
+
 @pytest.fixture(scope="module")
 def models(tmp_path_factory):
     pieces = ['"}}\n', '"}};', '"}\n', '",\n', '",']
@@ -238,6 +270,9 @@ def generate_argument(model, schema, text, **options):
         (ZOD_SCHEMAS[1], '["1"]', ["1"]),
         (ZOD_SCHEMAS[2], "10", "10"),
         (ZOD_SCHEMAS[2], "5", 5),
+        ({"type": ["string", "array"], "items": STRING, "maxLength": 6}, "[0-9]+", "[0-9]+"),
+        (STRING_OR_DATES, "[0-9]", "[0-9]"),
+        (STRING_OR_DATES, '["2024-02-29"]', ["2024-02-29"]),
         (STRING, "a</think></tool_call><arg_key>", "a</think></tool_call><arg_key>"),
         (ZOD_TIME, "14:30", "14:30"),
     ],
@@ -305,8 +340,8 @@ def test_integer_may_have_a_point_before_its_exponent(models):
 @pytest.mark.parametrize(
     ("schema", "text"),
     [
-        ({"type": ["string", "array"], "maxLength": 20}, "[0-9]+"),
-        ({"type": ["string", "array"], "items": {**STRING, "format": "date"}}, "[0-9]+"),
+        ({"type": ["string", "object"], "maxLength": 20}, "{name} hi"),
+        (STRING_OR_DATES, "[1]"),
     ],
 )
 def test_string_may_begin_like_any_container(models, schema, text):

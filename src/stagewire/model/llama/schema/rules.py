@@ -61,6 +61,21 @@ class RuleSet:
             self._add_definition(name, f"{name}: {expression}")
         return name
 
+    def convert_to_terminal(self, symbol: str, ancestors: tuple[str, ...] = ()) -> str | None:
+        """Return a terminal that equals `symbol`, or None if a rule is recursive, undefined or has a parameter."""
+        if not symbol.startswith("rule"):
+            return symbol
+        name, _, body = self._definitions.get(symbol, "").partition(": ")
+        if name != symbol or symbol in ancestors:
+            return None
+        self.charge_work(len(body))
+        terminals = {}
+        for item in dict.fromkeys(_NAME_PATTERN.findall(body)):
+            if (terminal := self.convert_to_terminal(item, (*ancestors, symbol))) is None:
+                return None
+            terminals[item] = terminal
+        return self.define_terminal(_NAME_PATTERN.sub(lambda match: terminals[match[0]], body))
+
     def _add_definition(self, name: str, definition: str) -> str:
         self._definitions[name] = definition
         self.charge_work(len(definition))

@@ -18,7 +18,10 @@ from stagewire.model.llama.schema.rules import RuleSet, join_alternatives
 from stagewire.model.llama.schema.strings import StringTerminals
 
 _PARAMETER_END = r"/\n?<\/parameter>/"
-_CLOSED_STRINGS = r'/([^"]|"([^"\\]|\\.)*")*/'
+_JSON_STRING = r'"([^"\\]|\\.)*"'
+_CLOSED_STRINGS = f'/([^"]|{_JSON_STRING})*/'
+_JSON_ITEM = rf"(\s*(\[|\{{|{_JSON_STRING}\s*:))*\s*({_JSON_STRING}|{'|'.join(SCALAR_PATTERNS.values())})?[\s\]\}}]*"
+_JSON_ARRAY = rf"\[{_JSON_ITEM}(,{_JSON_ITEM})*\]\s*"  # It matches every array, and also some with unpaired brackets.
 _UNCONSTRAINED = astuple(Node())
 
 
@@ -62,37 +65,46 @@ class TaggedCompiler(SchemaCompiler):
         return self._rules.define_choice([f"{self._space} {opening}"]), self._rules.define_choice(values)
 
     def _list_values(self, branches: list[Branch], types: tuple[str, ...], constraints: JsonObject | None) -> list[str]:
-        """Each includes its closing tag. The parser takes text for one of the other `types` if `constraints` allow it.
-
-        The lexer is greedy, so a string with the opening of a container would displace the rules of that container.
-        Such a string is allowed only if every such text is a valid string, and the parser validates the containers.
-        """
+        """Each includes its closing tag. The parser takes text for one of the other `types` if `constraints` let it."""
         is_free = any(all(astuple(node) == _UNCONSTRAINED for node in branch) for branch in branches)
         if is_free and ALL_TYPES.issubset(types):
             return self._close_string(self._raw_strings.define_length(), types)
         scalar_patterns = [pattern for name, pattern in SCALAR_PATTERNS.items() if name in types]
-        container_types = [name for name in CONTAINER_OPENINGS if name in types]
-        if constraints and checks_containers(constraints) and any(map(_allows_any_container_text, branches)):
-            container_types = []
-        exclusions = scalar_patterns * (constraints is None) + _list_opening_patterns(container_types)
-        values = []
-        for branch in branches:
-            if "string" in types and allows_type(branch, "string"):
-                string = self._compile_string(branch, self._raw_strings)
-                if string and exclusions:
-                    string = self._rules.intersect_terminals([string, f"~/{'|'.join(exclusions)}/"])
-                values += self._close_string(string, types) if string else []
-            for scalar in filter(None, self._list_scalars(branch) if scalar_patterns else ()):
+        string_branches = [branch for branch in branches if "string" in types and allows_type(branch, "string")]
+        strings = [string for item in string_branches if (string := self._compile_string(item, self._raw_strings))]
+        is_checked = constraints is not None and checks_containers(constraints)
+        values: list[str] = []
+        exclusions = scalar_patterns * (constraints is None)
+        if not (is_checked and any(map(_allows_any_container_text, string_branches))):  # Or else the strings suffice.
+            for name in (name for name in CONTAINER_OPENINGS if name in types):
+                value, exclusion = self._compile_container(branches, name, strings, is_checked)
+                values += filter(None, [value])
+                exclusions += filter(None, [exclusion])
+        for string in strings:
+            text = self._rules.intersect_terminals([string, f"~/{'|'.join(exclusions)}/"]) if exclusions else string
+            values += self._close_string(text, types) if text else []
+        for branch in branches if scalar_patterns else ():
+            for scalar in filter(None, self._list_scalars(branch)):
                 literal = PYTHON_LITERALS.get(scalar.strip('"'))
                 spellings = join_alternatives([scalar, f'"{literal}"']) if literal else scalar
                 if terminal := self._rules.intersect_terminals([spellings, f"/{'|'.join(scalar_patterns)}/"]):
                     values.append(self._close_terminal(terminal))
-        if container_types:
-            restriction = Node(type=container_types)  # type: ignore[arg-type]
-            containers = [(*branch, restriction) for branch in branches if allows_type(branch, *container_types)]
-            if symbol := self._compile_branches(containers):
-                values.append(f"{symbol} {self._markers[3] if self._markers else _PARAMETER_END}")
         return list(dict.fromkeys(values))
+
+    def _compile_container(
+        self, branches: list[Branch], type_name: str, strings: list[str], is_checked: bool
+    ) -> tuple[str | None, str | None]:
+        """Return the value with its closing tag, and a pattern for the texts that `strings` must exclude.
+
+        The lexer is greedy, so a string with the container's opening displaces it, unless that is one terminal too.
+        """
+        restriction = Node(type=type_name)  # type: ignore[arg-type]
+        symbol = self._compile_branches([(*item, restriction) for item in branches if allows_type(item, type_name)])
+        (opening,) = _list_opening_patterns([type_name])
+        terminal = self._rules.convert_to_terminal(symbol) if symbol and strings and type_name == "array" else None
+        if terminal and any(self._rules.intersect_terminals([string, f"/{opening}/"]) for string in strings):
+            return self._close_terminal(terminal), None if is_checked else _JSON_ARRAY
+        return symbol and f"{symbol} {self._markers[3] if self._markers else _PARAMETER_END}", opening
 
     def _close_terminal(self, terminal: str) -> str:
         """A closing tag that is text belongs to the lexeme, or else a string that continues would displace it."""
@@ -117,7 +129,7 @@ def _list_opening_patterns(types: Collection[str]) -> list[str]:
 
 
 def _allows_any_container_text(branch: Branch) -> bool:
-    return allows_type(branch, "string") and all(
+    return all(
         (node.enum, node.pattern, node.max_length) == (None, None, None)
         and node.format not in FORMAT_PATTERNS
         and node.min_length <= len("[]")
