@@ -10,6 +10,7 @@ from xxhash import xxh3_64_intdigest
 from stagewire.model.interface import Sample, SamplingParams, SamplingState, wait_for_sample
 from stagewire.model.llama.files import TOKENIZER_FILE, ModelFiles
 from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer, get_token_bytes
+from stagewire.model.llama.line_breaks import LineBreakTokens
 from stagewire.model.llama.masks import MaskScheduler, SequenceMasks
 from stagewire.model.llama.matcher import unpack_mask
 from stagewire.model.llama.number_scaling import exclude_further_digits, would_scale_number
@@ -66,6 +67,7 @@ class TokenSampler:
         self._eos_token_ids = list(eos_token_ids)
         self._tokenizer = tokenizer
         self._mask_scheduler = None if tokenizer is None else MaskScheduler(tokenizer)
+        self._line_break_tokens = None if tokenizer is None else LineBreakTokens(tokenizer)
 
     def sample_token(self, state: SamplingState, logits: Logits) -> Sample:
         return wait_for_sample(self.start_sample(state, logits))
@@ -132,12 +134,13 @@ class TokenSampler:
         return Sample(token_id, self._compute_logprobs(model_logits, token_id, sampling.top_logprobs))
 
     def _apply_mask(self, state: SamplingState, logits: Logits, mask: bytes) -> bool:
-        """Return False, with `logits` unchanged, if the request must fail because the mask would scale a number."""
+        """Return False if the request must fail because the mask would scale a number."""
         tokenizer, sampling = self._tokenizer, state.sampling
-        assert tokenizer is not None
+        assert tokenizer is not None and self._line_break_tokens is not None
         is_allowed = unpack_mask(mask, len(logits))
         if sampling.end_token_ids:
             is_allowed[list(sampling.end_token_ids)] = is_allowed[tokenizer.eos_token]
+        self._line_break_tokens.transfer_logits(logits, is_allowed)
         if sampling.scaling_token_id is not None and would_scale_number(tokenizer, state, logits, is_allowed):
             return False
         exclude_further_digits(tokenizer, state, logits, is_allowed)
