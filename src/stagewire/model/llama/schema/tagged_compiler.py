@@ -68,21 +68,22 @@ class TaggedCompiler(SchemaCompiler):
         """Each includes its closing tag. The parser takes text for one of the other `types` if `constraints` let it."""
         is_free = any(all(astuple(node) == _UNCONSTRAINED for node in branch) for branch in branches)
         if is_free and ALL_TYPES.issubset(types):
-            return self._close_string(self._raw_strings.define_length(), types)
+            return self._close_string(self._raw_strings.define_length(), types, True)
         scalar_patterns = [pattern for name, pattern in SCALAR_PATTERNS.items() if name in types]
         string_branches = [branch for branch in branches if "string" in types and allows_type(branch, "string")]
         strings = [string for item in string_branches if (string := self._compile_string(item, self._raw_strings))]
         is_checked = constraints is not None and checks_containers(constraints)
         values: list[str] = []
         exclusions = scalar_patterns * (constraints is None)
-        if not (is_checked and any(map(_allows_any_container_text, string_branches))):  # Or else the strings suffice.
+        are_containers_text = is_checked and any(map(_allows_any_container_text, string_branches))
+        if not are_containers_text:
             for name in (name for name in CONTAINER_OPENINGS if name in types):
                 value, exclusion = self._compile_container(branches, name, strings, is_checked)
                 values += filter(None, [value])
                 exclusions += filter(None, [exclusion])
         for string in strings:
             text = self._rules.intersect_terminals([string, f"~/{'|'.join(exclusions)}/"]) if exclusions else string
-            values += self._close_string(text, types) if text else []
+            values += self._close_string(text, types, are_containers_text) if text else []
         for branch in branches if scalar_patterns else ():
             for scalar in filter(None, self._list_scalars(branch)):
                 literal = PYTHON_LITERALS.get(scalar.strip('"'))
@@ -112,16 +113,20 @@ class TaggedCompiler(SchemaCompiler):
             return f"{terminal} {self._markers[3]}"
         return self._rules.define_terminal(f"{terminal} {_PARAMETER_END}")
 
-    def _close_string(self, terminal: str, types: tuple[str, ...]) -> list[str]:
-        """It ends at the first ending that `TaggedArguments` finds, which skips those in the strings of a container."""
+    def _close_string(self, terminal: str, types: tuple[str, ...], has_containers: bool) -> list[str]:
+        """`TaggedArguments` skips a `</parameter>` without a newline inside an open string of a possible container.
+
+        Only if `has_containers`, because `terminal` stands for those too, may the text contain one there.
+        """
         if self._markers:
             return [self._close_terminal(terminal)]
-        before_ending = "/(?s:.*)/"
+        bare_end = r"~/(?s:.*)\n/"
         if openings := _list_opening_patterns(types):
-            before_ending = rf"/(?s:.*)\n/ | ({before_ending} & ~/{'|'.join(openings)}/) | {_CLOSED_STRINGS}"
-        ending = self._rules.define_terminal(f'({before_ending}) "</parameter>"')
-        closed = rf'({terminal} "\n" | ({terminal} & ~/(?s:.*)\n/)) "</parameter>"'
-        return list(filter(None, [self._rules.intersect_terminals([closed, ending, f"~({ending} /(?s:.+)/)"])]))
+            bare_end = f"{bare_end} & (~/{'|'.join(openings)}/ | {_CLOSED_STRINGS})"
+        prefix = rf"(/(?s:.*)\n/ | ({bare_end}))" if has_containers else "/(?s:.*)/"
+        if not (text := self._rules.intersect_terminals([terminal, rf"~({prefix} /<\/parameter>(?s:.*)/)"])):
+            return []
+        return [self._rules.define_terminal(rf'({text} "\n" | ({text} & {bare_end})) "</parameter>"')]
 
 
 def _list_opening_patterns(types: Collection[str]) -> list[str]:
