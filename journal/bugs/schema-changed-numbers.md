@@ -1,0 +1,20 @@
+# A schema changed a number
+
+- **Found by:** The project's own records.
+- **Symptom:** Under `multipleOf: 0.01`, the valid `1.234e5` became 1.23.
+- **Cause:** A mantissa had three digits, so that 3.14159 would become 3.14. [No mask keeps both](../schema-bugs.md#314159-became-31e18-under-multipleof-001).
+  Since then, a number that only scaling would make valid has become an explicit error.
+- **Fix:** A mantissa has up to 17 digits. The valid value stays, and the invalid one gets that error.
+- **What failed:** llguidance's own `multipleOf` for the digits: it reads 0.00003 as 2.9999999999999996e-5. Mantissas for all
+  exponents: `multipleOf: 8` from 7.2 to 8.8 ran out of fuel, so those that the bounds exclude are omitted.
+- **Test:** `test_long_mantissa_of_a_multiple_is_kept`
+- **Cost:** A number from 1 to below 10 with excess decimals fails the request, where it was truncated. Of 110 combinations of
+  factor and range, 2 more are too expensive: 60 and 64 between two neighbouring multiples near 60 million. A factor with
+  many remainders, such as 360, keeps shorter mantissas.
+
+## Still open
+
+- **150 becomes 15, and 8 becomes 0.8.** The earlier attempts stand. Both prefixes begin valid numbers, and are streamed before a
+  token shows the model's intent. The only other answer is an error, which failed 5 of 72 good answers. No new attempt was run.
+- **The valid `integer` `1.5e3` becomes 1.** The property test found it. Allowing the point would make 5.0 a float and 4.5 an
+  error under every `integer`. See `test_integer_may_have_a_point_before_its_exponent` (`xfail`).
