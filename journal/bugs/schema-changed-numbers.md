@@ -9,7 +9,7 @@
   exponents: `multipleOf: 8` from 7.2 to 8.8 ran out of fuel, so those that the bounds exclude are omitted.
 - **Test:** `test_long_mantissa_of_a_multiple_is_kept`
 - **Cost:** A number from 1 to below 10 with excess decimals fails the request, where it was truncated. Of 110 combinations of
-  factor and range, 2 more are too expensive: 60 and 64 between two neighbouring multiples near 60 million. A factor with
+  factor and range, 2 more are too expensive: narrow ranges above 60 million, under 60 and 64. A factor with
   many remainders, such as 360, keeps shorter mantissas.
 
 ## Still open
