@@ -116,3 +116,12 @@ async def test_a_node_that_cannot_export_serves(monkeypatch, protocol, detail):
 )
 def test_only_a_valid_traceparent_is_kept(header, expected):
     assert read_traceparent({"traceparent": header}) == expected
+
+
+@pytest.mark.parametrize("header", ['Authorization="Bearer SECRET"', "Authorization: Bearer SECRET"])
+async def test_invalid_header_of_the_collector_is_reported_without_its_value(monkeypatch, header):
+    pytest.importorskip("opentelemetry.exporter.otlp.proto.http")
+    monkeypatch.setenv("OTEL_EXPORTER_OTLP_HEADERS", header)
+    async with serve_collector(monkeypatch):
+        events = await finish_requests(TRACEPARENT)
+    assert [event["event"] for event in events] == ["trace_export_failed"] and "SECRET" not in str(events)

@@ -53,10 +53,13 @@ async def test_only_the_loss_of_a_live_node_restarts_the_resume_timeout(monkeypa
     submission, statuses = SubmissionRetry(120.0), []
     monkeypatch.setattr(retry, "monotonic", lambda: 50.0 * len(statuses))
 
+    async def read_body():
+        return b'{"error": {"message": "refused", "code": "draining"}}'
+
     async def send_request(request):
         submission.record_liveness()
         statuses.append(status if statuses else 502)
-        return SimpleNamespace(status=statuses[-1], headers={})
+        return SimpleNamespace(status=statuses[-1], headers={}, read=read_body)
 
     async def send_attempt():
         response = await submission.observe_request(None, send_request)

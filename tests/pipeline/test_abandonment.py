@@ -11,6 +11,7 @@ from tests.pipeline.test_detached import SLOW_CONFIG, list_abandoned, submit_and
 @pytest.fixture
 def cluster(monkeypatch):
     monkeypatch.setattr(settings, "MAX_DETACHED_PER_USER", 1)
+    monkeypatch.setattr(settings, "MIN_DETACHED_TIME_S", 0.0)
     with SimulatedCluster(config=SLOW_CONFIG).start() as cluster:
         yield cluster
 

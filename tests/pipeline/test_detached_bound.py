@@ -35,15 +35,21 @@ def test_flood_of_one_key_does_not_displace_the_request_of_another(cluster):
     assert abandoned_indexes and 0 not in abandoned_indexes
 
 
-def test_clients_that_lose_their_connections_together_have_time_to_resume(cluster, monkeypatch):
-    monkeypatch.setattr(settings, "MAX_DETACHED_PER_NODE", 2)
-    clients = [cluster.submit_request(entry=cluster.entries[0], user=f"user-{index}") for index in range(6)]
+@pytest.mark.parametrize(
+    ("limit_name", "outage_s", "expected_count"),
+    [("MAX_DETACHED_PER_NODE", 1.2, 0), ("MAX_DETACHED_PER_USER", 1.2, 0), ("MAX_DETACHED_PER_USER", 4, 1)],
+)
+def test_clients_that_lose_their_connections_together_can_resume(
+    cluster, monkeypatch, limit_name, outage_s, expected_count
+):
+    monkeypatch.setattr(settings, limit_name, 2, raising=False)
+    clients = [cluster.submit_request(entry=cluster.entries[0], user="user") for _ in range(6)]
     cluster.wait_until(lambda: all(client.stream.texts for client in clients))
     for client in clients:
         client.disconnect()
-    cluster.world.run_for(1.2)
-    close_streams(cluster, 1)
-    assert list_abandoned(cluster, clients) == []
+    cluster.world.run_for(outage_s)
+    submit_and_leave(cluster, 1, entry=cluster.entries[0], user="user")
+    assert len(list_abandoned(cluster, clients)) == expected_count
 
 
 def test_takeover_opens_no_attempt_for_requests_that_wait_for_idle_stages(cluster):

@@ -66,7 +66,7 @@ class ScriptedLog:
     async def read_request(self, request_id):
         return self._tombstones.get(request_id)
 
-    async def write_tombstone(self, request_id):
+    async def write_tombstone(self, request_id, min_lifetime_s):
         self._tombstones[request_id] = StoredRequest(request_id, Content())
 
 

@@ -54,7 +54,7 @@ class ScriptedEntries:
             return web.Response(status=503) if is_unhealthy else web.Response(**self.health_response)
         self.requests.append(request)
         if self.storing_hosts is not None and request.host not in self.storing_hosts:
-            return web.Response(status=503)
+            return web.json_response({"error": {"message": "refused", "code": "scripted"}}, status=503)
         next_index = int(request.headers.get("Last-Event-ID", -1)) + 1
         script = self.scripts.pop(0) if self.scripts else ALL_FRAMES[next_index + 1 if next_index else 0 :]
         if isinstance(script, int):

@@ -5,6 +5,7 @@ which a majority has none. Stages need no message, so none can miss one. The tom
 """
 
 import asyncio
+import math
 from contextlib import suppress
 
 import msgspec
@@ -52,7 +53,9 @@ class CacheGenerations:
         """Return once no new request can get the namespace of `record`. Raises `UnavailableError`."""
         key, group_id = parse_request_id(record.cache_namespace)
         if group_id is not None:  # Otherwise it is private, or from a release whose namespaces no node assigns.
-            await self._log.write_tombstone(record.cache_namespace)
+            # The blocks have the retention of the node that accepted the request, which may exceed this node's.
+            lifetime_s = record.min_retention_s if record.min_retention_s < math.inf else 0.0
+            await self._log.write_tombstone(record.cache_namespace, lifetime_s)
             scope, _, generation = key.rpartition(".")
             self._skip_generation(scope, int(generation))
 

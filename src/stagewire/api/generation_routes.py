@@ -407,5 +407,5 @@ async def _shield_call(call: Awaitable[T]) -> T:
 
 
 def _create_response(state: RequestState, payload: object) -> web.Response:
-    headers = {"X-Request-Id": state.record.request_id, "Cache-Control": "no-store"}
+    headers = {"X-Request-Id": state.record.request_id}
     return web.json_response(body=msgspec.json.encode(payload), headers=headers)

@@ -139,6 +139,11 @@ def _render_error(
     return web.Response(status=error.status, body=error.render_body(request.path), headers=headers)
 
 
+async def _forbid_caching(request: web.Request, response: web.StreamResponse) -> None:
+    """A shared cache would serve one key's response to other callers, and after a DELETE."""
+    response.headers.setdefault("Cache-Control", "no-store")
+
+
 @contextlib.asynccontextmanager
 async def serve_routes(
     routes: Iterable[web.RouteDef],
@@ -182,6 +187,7 @@ async def serve_routes(
 
     application = web.Application(middlewares=[handle_request])
     application.add_routes(routes)
+    application.on_response_prepare.append(_forbid_caching)
     if observe_response is not None:
         application.on_response_prepare.append(observe_response)
     runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=_SHUTDOWN_TIMEOUT_S)

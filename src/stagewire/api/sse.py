@@ -9,7 +9,6 @@ from stagewire.api.errors import InvalidRequestError
 
 SSE_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
-    "Cache-Control": "no-store",
     "X-Accel-Buffering": "no",
 }
 DIGEST_HEADER = "X-Request-Digest"

@@ -21,6 +21,7 @@ from stagewire.transport.interface import Environment
 ENDPOINT_VARIABLES = ("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", "OTEL_EXPORTER_OTLP_ENDPOINT")
 PROTOCOL_VARIABLES = ("OTEL_EXPORTER_OTLP_TRACES_PROTOCOL", "OTEL_EXPORTER_OTLP_PROTOCOL")
 PROTOCOL = "http/protobuf"
+HEADER_PARSER_LOGGER = "opentelemetry.util.re"
 FLUSH_TIMEOUT_S = 0.5  # At the node's exit, which a silent collector must not delay.
 
 
@@ -32,7 +33,9 @@ class _EventHandler(logging.Handler):
         self._loop, self._log = asyncio.get_running_loop(), RateLimitedLog(environment)
 
     def emit(self, record: logging.LogRecord) -> None:
-        count_event = functools.partial(self._log.count_event, "trace_export_failed", detail=record.getMessage()[:300])
+        # The arguments of the header parser's messages are the invalid headers, which hold the collector's credentials.
+        detail = str(record.msg) if record.name == HEADER_PARSER_LOGGER else record.getMessage()
+        count_event = functools.partial(self._log.count_event, "trace_export_failed", detail=detail[:300])
         self._loop.call_soon_threadsafe(count_event)
 
 
@@ -51,7 +54,7 @@ async def export_traces(
         subscribe_finished(functools.partial(_export_request, provider.get_tracer("stagewire", __version__)))
     except ImportError:
         environment.log.write_event("tracing_unavailable", detail="an OTLP endpoint needs the extra stagewire[tracing]")
-    except ValueError as error:
+    except (RuntimeError, ValueError) as error:
         environment.log.write_event("tracing_unavailable", detail=str(error))
     try:
         yield

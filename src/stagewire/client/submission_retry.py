@@ -75,7 +75,8 @@ class SubmissionRetry:
         self._has_live_node = False
         with self.detect_interruption():
             response = await send_request(request)
-        if response.status in GATEWAY_STATUSES:
+            is_gateway_error = await _is_gateway_error(response)
+        if is_gateway_error:
             self._record_interruption()
         elif response.status >= 400 and MAY_EXIST_HEADER not in response.headers:
             self._undecided_count -= 1
@@ -103,3 +104,10 @@ class SubmissionRetry:
         self.is_interrupted = True
         if self._has_live_node:
             self._retries.record_success()
+
+
+async def _is_gateway_error(response: aiohttp.ClientResponse) -> bool:
+    """A load balancer may also answer 503 after it has forwarded the request. Only an entry node's error has a code."""
+    if response.status == 503:
+        return not StatusError(response.status, response.headers, await response.read()).code
+    return response.status in GATEWAY_STATUSES

@@ -243,15 +243,17 @@ class RequestLog:
         tombstone = Value(request.nonce, b"", request.expires_at_ms, "deleted", has_bare_id=key == request.request_id)
         await self._proposer.write_tombstone(request.group_id, key, tombstone)
 
-    async def write_tombstone(self, request_id: str) -> None:
-        """Erase an id that `locate_request` returned, and with which no request is created."""
+    async def write_tombstone(self, request_id: str, min_lifetime_s: float = 0.0) -> None:
+        """Erase an id that `locate_request` returned, and with which no request is created.
+
+        The tombstone lasts at least for the greater of `min_lifetime_s` and this node's retention.
+        """
         key, group_id = parse_request_id(request_id)
         if group_id is None:
             raise ValueError(f"request id {request_id!r} names no group")
         await self._locator.wait_for_group(key, group_id)
-        value = self.context.create_value(
-            group_id, self.context.create_nonce(group_id), Content(), self.context.retention_s
-        )
+        lifetime_s = max(self.context.retention_s, min_lifetime_s)
+        value = self.context.create_value(group_id, self.context.create_nonce(group_id), Content(), lifetime_s)
         await self._proposer.write_tombstone(group_id, key, value.erase("deleted"))
 
     def list_members(self, request_id: str) -> list[Peer]:

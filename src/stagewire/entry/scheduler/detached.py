@@ -2,14 +2,13 @@
 
 import heapq
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 
 from stagewire.entry.errors import ABANDONED
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.recovery import Action
 from stagewire.entry.scheduler.stream import Stream, StreamState
-from stagewire.entry.tenancy.abandonment import DetachedRequest, select_abandoned_ids
 from stagewire.entry.tenancy.fair_share import UsageTable
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 
@@ -33,9 +32,14 @@ def decide_preemptions(streams: list[Stream], now: float) -> list[tuple[Stream, 
 
 
 def abandon_excess(streams: Collection[Stream], record: RequestRecord, usage: UsageTable, now: float) -> None:
-    """Make room for the new request `record` among the requests without a client, of its user and of this node."""
-    for stream in _select_user_excess(streams, record, usage.get_user_usage(record).detached_count, now):
-        stream.fail(ABANDONED, f"its user had {settings.MAX_DETACHED_PER_USER} unfinished requests without a client")
+    """Make room for the new request `record` among the requests without a client, of its user and of this node.
+
+    It replaces one request of its user. More than the limit of those had clients at one time, which may all return.
+    """
+    if usage.get_user_usage(record).detached_count >= (limit := settings.MAX_DETACHED_PER_USER):
+        own = (each for each in streams if (each.record.principal, each.record.user) == (record.principal, record.user))
+        if stream := min(_select_candidates(own, now), key=lambda each: each.detached_since, default=None):
+            stream.fail(ABANDONED, f"its user had {limit} unfinished requests without a client")
     if usage.total.detached_count >= (limit := settings.MAX_DETACHED_PER_NODE):
         for stream in _select_node_excess(streams, now):
             stream.fail(ABANDONED, f"its entry node had {limit} unfinished requests without a client")
@@ -45,32 +49,16 @@ def _select_node_excess(streams: Iterable[Stream], now: float) -> list[Stream]:
     """A key's requests age in proportion to their number, so one key's flood does not displace another's requests."""
     detached = [stream for stream in streams if stream.is_detached and not stream.is_recently_orphaned(now)]
     key_counts = Counter(stream.record.principal for stream in detached)
-    candidates = (
-        stream
-        for stream in detached
-        if now - stream.detached_since > settings.MIN_DETACHED_TIME_S and not stream.is_awaited
-    )
     return heapq.nlargest(
         len(detached) + 1 - settings.MAX_DETACHED_PER_NODE,
-        candidates,
+        _select_candidates(detached, now),
         key=lambda stream: (now - stream.detached_since) * key_counts[stream.record.principal] / stream.record.weight,
     )
 
 
-def _select_user_excess(
-    streams: Iterable[Stream], record: RequestRecord, detached_count: int, now: float
-) -> list[Stream]:
-    if (excess_count := detached_count + 1 - settings.MAX_DETACHED_PER_USER) <= 0:
-        return []
-    detached = {
-        stream.record.request_id: stream
-        for stream in streams
-        if (stream.record.principal, stream.record.user) == (record.principal, record.user)
-        and stream.is_detached
-        and not stream.is_awaited
-    }
-    requests = (
-        DetachedRequest(stream.detached_since, request_id, 0, stream.is_recently_orphaned(now))
-        for request_id, stream in detached.items()
-    )
-    return [detached[request_id] for request_id in select_abandoned_ids(requests, excess_count, 0)]
+def _select_candidates(streams: Iterable[Stream], now: float) -> Iterator[Stream]:
+    """Yield those whose clients have had the time to return."""
+    for stream in streams:
+        is_due = now - stream.detached_since >= settings.MIN_DETACHED_TIME_S
+        if is_due and not (stream.is_awaited or stream.is_recently_orphaned(now)):
+            yield stream

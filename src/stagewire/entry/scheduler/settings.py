@@ -92,7 +92,7 @@ RECONNECT_TIME_S = 2.0  # A stream keeps its attempt for this long, in case its 
 MAX_DETACHED_PER_USER = 128  # On one entry node.
 # For all users. Each costs its group about as much CPU time as a stream without its tokens.
 MAX_DETACHED_PER_NODE = 512
-MIN_DETACHED_TIME_S = 10.0  # For which that limit spares a request, because many clients may lose one connection.
+MIN_DETACHED_TIME_S = 10.0  # For which both limits spare a request, because a load balancer may be restarting.
 
 # A change of model
 MAX_FIRST_TOKEN_RATIO = 2.0  # `[model]` is full once its first token takes this multiple of `[previous_model]`'s.

@@ -1,4 +1,4 @@
-"""The one rule that bounds unfinished requests without a client, for a user and for a key name with limits."""
+"""The rule that bounds the unfinished requests without a client of a key name with limits."""
 
 from collections.abc import Iterable
 from typing import NamedTuple
