@@ -5,6 +5,7 @@ from tests.pipeline.test_detached import SLOW_CONFIG, list_abandoned, submit_and
 
 def test_abandoned_request_is_not_in_the_counter_of_the_failure_alert(monkeypatch):
     monkeypatch.setattr(settings, "MAX_DETACHED_PER_USER", 1)
+    monkeypatch.setattr(settings, "MIN_DETACHED_TIME_S", 0.0)
     with SimulatedCluster(config=SLOW_CONFIG).start() as cluster:
         entry, clients = cluster.entries[0], []
         for _ in range(2):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.request_log import LogCluster
 
 
@@ -45,3 +46,23 @@ def test_last_store_does_not_wait_for_drained_stores():
         last.run(last.log.erase_request(last.complete_request("key")))
         for node in (*others, last):
             cluster.drain_node(node, timeout_s=5)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the last drain waits only until the request's expiry")
+def test_store_that_returns_after_the_last_drain_and_the_expiry_serves_no_deleted_request():
+    with LogCluster(retention_s=10) as cluster:
+        *drained, stopped = cluster.start().nodes
+        request = stopped.complete_request("key", lifetime_s=10)
+        cluster.world.run_for(1)
+        stopped.lose_power()
+        drained[0].run(drained[0].log.erase_request(request))
+        for node in drained:
+            cluster.drain_node(node)
+        cluster.world.run_for(20)
+        stopped, _ = cluster.restart_node(stopped), cluster.start_node()
+        cluster.world.run_for(1)
+        for node in drained:
+            stopped.run(stopped.log.forget_store(node.address))
+        served = stopped.read_request(request)
+        with expect_symptom():
+            assert served.status == "erased"

@@ -5,16 +5,16 @@ import sqlite3
 from collections.abc import Iterable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from stagewire.entry.request_log import tables
-from stagewire.entry.request_log.directory import CALL_TIMEOUT_S, MAX_ROUND_TRIP_S
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import AbsentMember, Announcement
-from stagewire.entry.request_log.views import Member, View
+from stagewire.entry.request_log.views import View
 
 METADATA_KEY = "absent_members"
 SAVE_DELAY_S = 0.5  # The groups of one store change their views together.
-DETECTION_TIME_S = CALL_TIMEOUT_S + 4 * MAX_ROUND_TRIP_S  # For which a stopped store may still count as responsive.
 
 
 class AbsentStores:
@@ -44,11 +44,13 @@ class AbsentStores:
         return len(members) - len(self._members)
 
     async def describe_missed_deletes(self) -> str | None:
-        """Return which stores may lack the tombstone of a DELETE that this one has, with the remedy, or None."""
+        """Return which stores may still have a deleted request that has not expired, with the remedy, or None."""
         members = [each for each in self._members.values() if self._is_absent(each)]
+        times_ms = {each.group_id: self._get_time_ms(each.group_id) for each in members}
 
         def list_outdated_members(connection: sqlite3.Connection) -> list[AbsentMember]:
-            return [each for each in members if tables.list_deleted_keys(connection, each.group_id, each.stopped_at_ms)]
+            group_ids = {each for each in times_ms if tables.list_deleted_keys(connection, each, times_ms[each])}
+            return [each for each in members if each.group_id in group_ids]
 
         with suppress(DiskError):
             members = await self._context.store.run_transaction(list_outdated_members) if members else []
@@ -64,16 +66,15 @@ class AbsentStores:
         previous, self._previous_views[view.group_id] = self._previous_views.get(view.group_id, view), view
         if dropped := [each for each in previous.members if view.get_member(each.store_id) is None]:
             members = (each for each in dropped if not self._context.groups.is_forgotten(previous, each))
-            self.add_members(AbsentMember(view.group_id, each, self._get_stop_time_ms(view, each)) for each in members)
+            self.add_members(AbsentMember(view.group_id, each, self._get_time_ms(view.group_id)) for each in members)
 
     def _handle_store_change(self) -> None:
         self._replace_members(self._select_members(self._members.values()))
         if self._members and self._stores.local_peer.is_draining:
             self._stores.announce(Announcement(absent_members=tuple(self._members.values())))
 
-    def _get_stop_time_ms(self, view: View, member: Member) -> int:
-        silence_s = self._stores.get_failure_duration_s(member.store_id) + DETECTION_TIME_S
-        return int(1000 * (self._views.get_time_s(view.group_id) - silence_s))
+    def _get_time_ms(self, group_id: str) -> int:
+        return int(1000 * self._views.get_time_s(group_id))
 
     def _is_absent(self, absent: AbsentMember) -> bool:
         """A store that answers fetches the tombstones. One that `stagewire drain` removes is not meant to return."""
@@ -81,9 +82,9 @@ class AbsentStores:
             return False
         if peer := self._stores.get_peer(absent.member.store_id):
             return peer.status.may_return and peer is not self._stores.local_peer
-        # After that, the group has dropped the tombstone of every request that had ended when the store stopped.
-        is_recent = view.horizon_ms < absent.stopped_at_ms + 1000 * (self._context.retention_s + DETECTION_TIME_S)
-        return is_recent and not self._stores.is_replaced(view, absent.member)
+        is_replaced = self._stores.is_replaced(replace(view, members=()), absent.member)
+        # The horizon passes that time over an hour after every request that had ended by then has expired.
+        return view.horizon_ms <= absent.dropped_at_ms and not is_replaced
 
     def _select_members(self, members: Iterable[AbsentMember]) -> dict[tuple[str, str], AbsentMember]:
         return {(each.group_id, each.member.store_id): each for each in members if self._is_absent(each)}

@@ -238,7 +238,7 @@ class AbsentMember(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     group_id: str
     member: Member
-    stopped_at_ms: int  # Group time. It has erased what expired earlier.
+    dropped_at_ms: int  # Group time.
 
 
 class Announcement(Message, tag="log_announcement"):
