@@ -17,7 +17,6 @@ request: `test_store_that_returns_after_the_last_drain_and_the_expiry_serves_no_
 
 The list is not part of the view, because every operation carries its views, and churn would add up to a kilobyte to each.
 
-**Tests.** `tests/request_log/test_absent_members.py`. `test_lost_store_that_lacks_a_tombstone_serves_nothing_after_the_last_drain`
-asserted that the drain does not wait. It now expects the wait and runs `forget`; its other assertions are unchanged.
+**Tests.** `tests/request_log/test_absent_members.py`.
 
 **Cost.** The drain also waits if the stopped store had received the tombstone, which no other store can tell.

@@ -1,4 +1,4 @@
-"""The drain of the last store waits for a dead one only if that may have missed a DELETE."""
+"""Once its requests have expired, the last store does not wait for a dead one, which has no majority when it returns."""
 
 import pytest
 
@@ -39,11 +39,7 @@ def test_lost_store_that_lacks_a_tombstone_serves_nothing_after_the_last_drain(h
         if is_deleted:
             cluster.delete_request(cluster.entries[0], request_id)
         cluster.wait_until(lambda: not cluster.count_copies(), 30)
-        last = drain_remaining_entries(cluster)
-        assert last.process.is_alive == is_deleted
-        if is_deleted:
-            assert not last.process.run_until_complete(last.node.forget_stores([lost.process.address])).errors
-            cluster.wait_until(lambda: not last.process.is_alive, 1)
+        assert not drain_remaining_entries(cluster).process.is_alive
         assert not cluster.world.get_events("request_log_drain_incomplete")
         cluster.start_entry(lost.disk if has_disk else None, host=lost.host)
         for entry in drained:
