@@ -14,8 +14,7 @@ active stores. Nothing on the early disks tells that the third store was the las
 
 - The only active store of the merged roster is never excused, and drained stores cannot outvote active ones.
 - A late store's outcome ends a register that is still running. The old rows used to be deleted as soon as any register existed.
-- A forgotten store counts as missing while another is silent, and so does a store that a reset has emptied. That one used to
-  answer "no row".
+- A store that is forgotten or emptied still counts as missing: see [import-excuses-two-stores.md](import-excuses-two-stores.md).
 
 **Tests.** `test_unfinished_request_waits_for_a_holder_that_could_end_it_alone` and its neighbours in
 `tests/request_log/test_upgrade_order.py`.

@@ -160,12 +160,28 @@ def test_store_that_damage_has_emptied_counts_as_missing(cluster, is_running):
     cluster.world.run_for(3)
     with pytest.raises(UnavailableError, match=get_address(1)):
         read_request(node)
+    assert cluster.disks[1].damaged_images
     cluster.start_stores(2)
     assert read_status(node) == "erased"
-    assert cluster.disks[1].damaged_images
-    node.run(node.log.forget_store(get_address(1)))
     cluster.wait_for_import()
     assert read_status(node, "unknown") == "absent"
+    cluster.wait_until(lambda: not cluster.disks[1].damaged_images)
+
+
+def test_two_emptied_stores_are_missing_until_they_are_forgotten(cluster):
+    rows = [create_row(holders=(0, 1))]
+    cluster.create_disks(rows, rows, [])
+    for index in (0, 1):
+        (damaged,) = cluster.start_stores(index)
+        damaged.run(damaged.log.context.store._reset_database())
+        damaged.run(damaged.log.context.store.probe_disk())
+    (node,) = cluster.start_stores(2)
+    cluster.world.run_for(5)
+    with pytest.raises(UnavailableError, match=f"forget {get_address(0)} {get_address(1)}"):
+        read_request(node)
+    for index in (0, 1):
+        node.run(node.log.forget_store(get_address(index)))
+    cluster.wait_for_import()
 
 
 def test_read_error_at_the_start_does_not_lose_a_saved_completion(cluster):
@@ -251,3 +267,33 @@ def test_retired_stores_do_not_revive_a_request_that_ended_long_before_the_upgra
     states = [RETIRED, RETIRED, ACTIVE, ACTIVE]
     cluster.disks = [create_disk(cluster, index, states, [] if index >= 2 else rows) for index in range(4)]
     assert read_status(cluster.start_stores(0, 1, 2, 3)[0]) == "erased"
+
+
+@pytest.mark.parametrize("downtime_s", [0, 10**6])
+def test_backups_from_before_and_after_the_import_restore_every_answer(cluster, downtime_s):
+    unix_time = UNIX_TIME - downtime_s
+    outcome = replace(COMPLETED, finished_at=unix_time)
+    rows = [create_row(f"request-{index}", outcome, created_at=unix_time) for index in range(12)]
+    cluster.create_disks(rows, rows, rows, [])
+    backups = [disk.create_snapshot() for disk in cluster.disks[:3]]
+    cluster.start_stores(0, 1, 2, 3)
+    cluster.wait_for_import()
+    stop_nodes(cluster)
+    cluster.disks = [*backups, cluster.disks[3].create_snapshot()]
+    node = cluster.start_stores(3, 0, 1, 2)[0]
+    cluster.wait_for_import()
+    assert {read_status(node, row.record.request_id) for row in rows} == {"completed"}
+
+
+@pytest.mark.extended
+def test_late_stores_revive_nothing_after_the_retention_was_raised(short_cluster):
+    cluster, states = short_cluster, [LOST, LOST, ACTIVE, ACTIVE]
+    row_lists = *[[create_row()]] * 2, *[[create_row(outcome=DELETED)]] * 2
+    cluster.disks = [create_disk(cluster, index, states, rows) for index, rows in enumerate(row_lists)]
+    assert read_status(cluster.start_stores(2, 3)[0]) == "erased"
+    wait_for_dropped_tombstones(cluster)
+    stop_nodes(cluster)
+    cluster.retention_s = 3600.0
+    node = cluster.start_stores(2, 3, 0, 1)[0]
+    cluster.wait_for_import()
+    assert read_status(node) in ("absent", "erased")

@@ -92,7 +92,10 @@ class Importer:
             merged = MergedRequest(Content(outcome=deletion), retention_s)
         elif len(damaged_stores) < len(copies) and roster.is_conclusive(silent_stores | damaged_stores):
             empty_stores, retired_stores = replies.keys() - copies.keys(), list_stores(state.versions, RETIRED)
-            finish_times, is_late = self._get_finish_times(state, copies), self._may_have_dropped_tombstone(key)
+            is_late = self._may_have_dropped_tombstone(key)
+            # A restored row was imported once. Until its tombstone can end, only lost disks explain its absence.
+            is_restored = not is_late and not state.finished_stores.isdisjoint(copies)
+            finish_times = {} if is_restored else self._get_finish_times(state, copies)
             evidence = Evidence(
                 copies, empty_stores, silent_stores | damaged_stores, retired_stores, finish_times, is_late
             )
@@ -236,6 +239,8 @@ class Importer:
                 self._publish_state(RosterState(finished_stores=store_ids, closed_claims=claims))
             elif store_id not in roster.emptied_stores:
                 self._publish_state(RosterState(emptied_stores=store_ids, closed_claims=claims))
+            elif roster.pending_stores == {store_id} and roster.is_conclusive({store_id}):  # The others had every row.
+                self._publish_state(RosterState(forgotten_stores=store_ids))
 
     def _start_saving(self) -> None:
         if not self._is_saving:
