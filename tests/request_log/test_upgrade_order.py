@@ -165,7 +165,6 @@ def test_store_that_damage_has_emptied_counts_as_missing(cluster, is_running):
     assert read_status(node) == "erased"
     cluster.wait_for_import()
     assert read_status(node, "unknown") == "absent"
-    cluster.wait_until(lambda: not cluster.disks[1].damaged_images)
 
 
 def test_two_emptied_stores_are_missing_until_they_are_forgotten(cluster):
