@@ -12,7 +12,7 @@ from stagewire.entry.request_log import groups, view_change, views
 from stagewire.entry.request_log.ids import format_request_id
 from stagewire.entry.request_log.registers import RowState
 from tests.support.old_formats import load_disk
-from tests.support.request_log import LogCluster, create_content, generate_keys
+from tests.support.request_log import LogCluster, generate_keys
 
 
 @pytest.fixture
@@ -176,7 +176,7 @@ def test_store_keeps_its_rows_and_its_drain_waits_until_they_are_imported():
         keys = generate_keys(0)
         first = cluster.start().nodes[0].create_request(next(keys))
         (large, other), small_side = split_history(cluster)
-        missed = large.complete_request(next(keys))
+        missed = large.create_request(next(keys))
         cluster.world.run_for(1)
         other.lose_power()
         for node in small_side:
@@ -192,7 +192,7 @@ def test_store_keeps_its_rows_and_its_drain_waits_until_they_are_imported():
         for node in small_side:
             cluster.restart_node(node)
         cluster.drain_node(large)
-        assert cluster.nodes[0].read_request(missed).content == create_content()
+        assert cluster.nodes[0].read_request(missed).content.record == b"secret prompt"
 
 
 def test_accepted_successor_closes_its_group_if_rebooted_members_complete_it(monkeypatch):
