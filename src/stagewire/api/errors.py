@@ -7,6 +7,8 @@ import msgspec
 RETRY_HEADERS = {"Retry-After": "1"}
 ERASED_HEADER = "X-Request-Erased"  # Tells the 404 of an erased request from that of an unknown or foreign one.
 IDEMPOTENCY_HEADER = "Idempotency-Key"
+# With the value `true`, a prompt is accepted even if an earlier run of its key cannot be excluded.
+BEST_EFFORT_HEADER = "X-Idempotency-Best-Effort"
 MAY_EXIST_HEADER = "X-Request-May-Exist"  # On a 408 or 503 after which an attempt of the prompt may still run.
 MAY_EXIST_HEADERS = {MAY_EXIST_HEADER: "true"}
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
@@ -25,6 +27,7 @@ class ApiError(Exception):
         parameter: str | None = None,
         headers: Mapping[str, str] | None = None,
         extra_fields: Mapping[str, object] | None = None,
+        details: Mapping[str, object] | None = None,
     ) -> None:
         super().__init__(message)
         self.status = status
@@ -33,13 +36,20 @@ class ApiError(Exception):
         self.parameter = parameter
         self.headers = headers or {}
         self.extra_fields = extra_fields or {}  # Of the body, beside `error`.
+        self.details = details  # Inside `error`.
 
     def render_body(self, path: str = "") -> bytes:
         """`path` is that of the route. Anthropic's body also gets `param` and `code`, which its clients ignore."""
         is_message = path.startswith("/v1/messages")
         types, server_type = (_MESSAGE_ERROR_TYPES, "api_error") if is_message else (_ERROR_TYPES, "server_error")
         error_type = types.get(self.status, server_type if self.status >= 500 else "invalid_request_error")
-        error = {"message": self.message, "type": error_type, "param": self.parameter, "code": self.code}
+        error: dict[str, object] = {
+            "message": self.message,
+            "type": error_type,
+            "param": self.parameter,
+            "code": self.code,
+        }
+        error |= {"details": self.details} if self.details else {}
         return msgspec.json.encode({**({"type": "error"} if is_message else {}), "error": error, **self.extra_fields})
 
 

@@ -38,6 +38,8 @@ class RequestRecord(msgspec.Struct, frozen=True):
     digest: str = ""  # Set by `drop_prompt`.
     priority: Priority = Priority.DEFAULT
     traceparent: str = ""  # The caller's W3C Trace Context header, if it was valid.
+    is_key_best_effort: bool = False  # It is accepted even if an earlier run of its idempotency key cannot be excluded.
+    has_cache_scope: bool = False  # It may share prefixes with other requests, unless its namespace is private.
 
     def count_prompt_tokens(self) -> int:
         return len(self.prompt_ids) or self.dropped_prompt_count
@@ -55,7 +57,8 @@ class RequestRecord(msgspec.Struct, frozen=True):
 
     def drop_prompt(self, digest: str) -> "RequestRecord":
         """Return the record to store with the outcome. `digest` is the result of `compute_digest`."""
-        return replace(self, prompt_ids=[], dropped_prompt_count=self.count_prompt_tokens(), digest=digest)
+        sampling, token_count = replace(self.sampling, grammar=""), self.count_prompt_tokens()  # It has the schemas.
+        return replace(self, prompt_ids=[], sampling=sampling, dropped_prompt_count=token_count, digest=digest)
 
     def belongs_to(self, owner: str) -> bool:
         """`owner` is a principal, or a result of `format_owner`."""
