@@ -143,7 +143,9 @@ class SegmentImporter:
             raise QuorumError
         value = self._translate_value(view, segment, register.value, register.is_decided)
         if known is None and value.erasure_reason != "deleted" and _may_be_dropped(view, segment, register):
-            return self._withhold_row(segment, register)
+            # Intact disks that had a later request also had this one, so the group has erased it.
+            is_erased = value.created_at_ms < view.complete_until_ms
+            return _Verdict.OBSOLETE if is_erased else self._withhold_row(segment, register)
         if not view.members:
             self._view_changer.reopen_group(view)
             raise QuorumError

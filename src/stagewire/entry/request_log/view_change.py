@@ -402,9 +402,12 @@ def _has_proven_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:
 
 def _close_successor(view: View, successor: View, view_id: int, votes: dict[StoreId, VoteReply]) -> View:
     """Without a proven majority, `view` may have another successor, or may still accept requests elsewhere."""
-    complete_epoch = view.complete_epoch if view.is_closed else view.epoch
-    complete_epoch = 0 if _has_lost_majority(view, votes) else complete_epoch
-    return replace(successor, view_id=view_id, clock_id=view_id, complete_epoch=complete_epoch)
+    successor = replace(successor, view_id=view_id, clock_id=view_id)
+    if _has_lost_majority(view, votes):
+        return replace(successor, complete_epoch=0, complete_until_ms=0)
+    if view.is_closed:
+        return successor
+    return replace(successor, complete_epoch=view.epoch, complete_until_ms=math.ceil(1000 * successor.floor_s) + 1)
 
 
 def _has_lost_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:

@@ -40,6 +40,7 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     clock_id: int = 0  # The id of the last view in its history that was chosen without a proven majority, if any.
     complete_epoch: int = 0  # Its history has every write that an open view of a lower epoch acknowledged.
     watermark_ms: int = 0  # The latest creation time of a request whose tombstone its history has dropped.
+    complete_until_ms: int = 0  # When it was first closed, unless its history has lost a majority of its disks.
 
     @property
     def is_closed(self) -> bool:
