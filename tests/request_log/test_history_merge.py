@@ -171,6 +171,18 @@ def test_row_of_a_request_whose_tombstone_was_dropped_is_withheld_and_reported(s
         assert large.log.get_statistics()["request_log_rows_withheld"] == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history that lost has dropped the tombstone")
+def test_delete_survives_a_merge_that_comes_after_its_tombstone_was_dropped(short_tombstone_lifetime):
+    with LogCluster(retention_s=10) as cluster:
+        request = cluster.start().nodes[0].create_request("key")
+        (large, _), _ = split_history(cluster)
+        large.run(large.log.erase_request(large.decide_request(large.read_request(request), lifetime_s=10)))
+        cluster.world.run_until(lambda: not large.list_row_states(request), 90)
+        cluster.network.heal()
+        cluster.world.run_for(15)
+        assert read_statuses(large, request) == [None]
+
+
 def test_store_keeps_its_rows_and_its_drain_waits_until_they_are_imported():
     with LogCluster() as cluster:
         keys = generate_keys(0)
