@@ -129,7 +129,7 @@ def test_outcome_that_waits_for_a_holder_is_not_replaced(has_missed_outcome):
         record = replace(cluster.create_record("request", max_tokens=400), created_at=UNIX_TIME + DAY_S)
         with pytest.raises(UnavailableError):
             cluster.find_request(entry, "request")
-        assert cluster.submit_record(entry, record).record.request_id != cluster.get_request_id("request")
+        assert cluster.submit_record(entry, record).record.request_id == cluster.get_request_id("request")
         restart_entries(cluster, entries[1:2])
         assert cluster.find_request(entry, "request").status == "cancelled"
 
