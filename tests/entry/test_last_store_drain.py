@@ -1,4 +1,4 @@
-"""Once its requests have expired, the last store does not wait for a dead one, which has no majority when it returns."""
+"""The drain of the last store does not wait for a dead one, which has no majority when it returns."""
 
 import pytest
 
