@@ -232,9 +232,10 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     priority: Priority = Priority.DEFAULT  # `Credits` report later changes of this and of the next field.
     is_preemptible: bool = False  # It has no client, so no token is due, and it yields its KV capacity at once.
     limits: AdmissionLimits | None = None  # Set while the request is not yet accepted.
-    # The request may crash a stage before this position. A pipeline runs one such attempt at a time, until it is past.
-    crash_position: int = 0
+    crash_position: int = 0  # The request may crash a stage before this position, and is a suspect until it is past.
     running_prefix: RunningPrefix | None = None
+    is_last_retry: bool = False  # Another crash would fail the request, so it runs beside no other suspect.
+    is_detached: bool = False  # It has no client, even if it is not preemptible. `Credits` report later changes.
 
 
 class Credits(Message, tag="credits"):
@@ -243,6 +244,7 @@ class Credits(Message, tag="credits"):
     token_limits: dict[str, int]
     priorities: dict[str, Priority]  # Of the attempts whose class is not the default.
     preemptible_ids: list[str]
+    detached_ids: list[str] = msgspec.field(default_factory=list)
 
 
 class SetStandbys(Message, tag="set_standbys"):
@@ -323,6 +325,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     is_replay: bool = False
     fetch_s: float = 0.0  # That its slowest stage still needs to fetch blocks. 0 unless a stage has measured it.
     deferred_count: int = 0  # Of `position_count`. They follow a prefix that others await, and are due later.
+    is_detached: bool = False  # It has no client, so no token is due.
 
 
 class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):

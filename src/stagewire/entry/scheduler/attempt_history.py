@@ -83,14 +83,17 @@ class AttemptHistory:
         return crashes.fault_count >= ISOLATION_CRASH_COUNT
 
     @property
+    def is_last_retry(self) -> bool:
+        return self.stage_crash_count >= MAX_CRASH_COUNT - 1
+
+    @property
     def is_suspended(self) -> bool:
         """Whether the next attempt must wait for `confirm_crashes`, because a retry is faster than a detection."""
         return bool(self.losses) and self.may_crash_stage
 
     def count_failures(self, view: PipelineView) -> int:
         """Pipelines with a low count are preferred. The last attempt must rule out machines that always crash."""
-        is_last = self.stage_crash_count >= MAX_CRASH_COUNT - 1
-        return self.failed_views.count(view) + (is_last and view.status.pipeline in self.crashed_pipelines)
+        return self.failed_views.count(view) + (self.is_last_retry and view.status.pipeline in self.crashed_pipelines)
 
     def confirm_crashes(self, membership: Membership, mass_loss_times: Sequence[float], now: float) -> None:
         """A request ends one process. If no member or several have gone, the cause was a link, a site or a host.

@@ -157,7 +157,8 @@ class AttemptTable:
                 key: priority for key, priority in view.attempt_ids.items() if priority is not Priority.DEFAULT
             }
             preemptible_ids = [item.attempt_id for item in attempts if item.stream.is_preemptible]
-            self._actor.send(view.head, Credits(token_limits, priorities, preemptible_ids))
+            detached_ids = [item.attempt_id for item in attempts if item.stream.is_detached]
+            self._actor.send(view.head, Credits(token_limits, priorities, preemptible_ids, detached_ids))
 
     def query_missing_tokens(self, attempt: Attempt) -> None:
         """Ask for the tokens that only a lost entry node had. It may have moved the request to any pipeline."""
@@ -243,7 +244,8 @@ class AttemptTable:
         )
         request.priority, request.is_preemptible, request.limits = stream.priority, stream.is_preemptible, limits
         request.crash_position = stream.history.crashes.positions[1] if stream.history.may_crash_stage else 0
-        request.running_prefix = running_prefix
+        request.running_prefix, request.is_last_retry = running_prefix, stream.history.is_last_retry
+        request.is_detached = prefill.is_detached = stream.is_detached
         self._actor.send(view.head, request)
         if not stream.is_reserving:
             self.record_start(attempt)

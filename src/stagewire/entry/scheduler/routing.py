@@ -87,12 +87,12 @@ def estimate_next_token(
         if attempt and prefill.attempt_id == attempt.running_id:
             continue
         finish_s += (prefill.position_count - prefill.deferred_count) * position_time_s
-        if prefill.deferred_count:
+        if prefill.deferred_count and not prefill.is_detached:
             backlog_s = view.backlog_count * position_time_s
             slack_s = min(slack_s, _get_remaining_wait(prefill, position_time_s) - backlog_s - own_s)
         if prefill.due_in_s <= due_in_s:
             queue_s = finish_s
-        else:
+        elif not prefill.is_detached:
             imposed_s += own_s
             if prefill.is_replay and stream.is_reserving and prefill.priority is not Priority.BATCH:
                 slack_s = min(slack_s, -finish_s)  # A late replay yields only to requests that cannot be refused.

@@ -19,6 +19,7 @@ class Reader:
     renewed_at: float
     priority: Priority
     is_preemptible: bool
+    is_detached: bool
 
 
 @dataclass(slots=True, eq=False)
@@ -30,6 +31,7 @@ class HeadAttempt:
     renewed_at: float  # By any reader, or else when it lost its last one.
     priority: Priority = Priority.DEFAULT
     is_preemptible: bool = False  # It yields its KV capacity at once.
+    is_detached: bool = False  # It has no client. Unless it is preemptible, its reservation still limits admission.
     readers: list[Reader] = field(default_factory=list)
     is_overdue: bool = False  # Its stream has waited so long for a token that its input yields to no class.
     is_closed: bool = False
@@ -71,6 +73,7 @@ class HeadAttempt:
         self.priority = max((reader.priority for reader in self.readers), default=self.priority)
         if self.readers:
             self.is_preemptible = all(reader.is_preemptible for reader in self.readers)
+            self.is_detached = all(reader.is_detached for reader in self.readers)
 
     @property
     def input_priority(self) -> Priority:
@@ -103,13 +106,17 @@ class HeadAttempt:
         return self.spec.input_count > self.spec.prompt_count
 
     def compute_deadline(self, position_time_s: float) -> float:
-        """A prefix that others await is queued as an input of its own, so that they do not wait for its suffix too."""
+        """A prefix that others await is queued as an input of its own, so that they do not wait for its suffix too.
+
+        A detached input joins the queue at `started_at`, because admission has ignored it until then.
+        """
         end_position = self.spec.input_count - self.deferred_count
         own_time_s = max(0, end_position - max(self.start_position, self._assumed_position)) * position_time_s
         offset_s = compute_queue_offset(
             own_time_s, self.is_replay, self.request.deadline.was_interrupted, self.input_priority
         )
-        return self.opened_at + self.request.deadline.remaining_s + offset_s
+        due_at = self.opened_at + self.request.deadline.remaining_s
+        return (max(due_at, self.started_at) if self.is_detached else due_at) + offset_s
 
     @property
     def deferred_count(self) -> int:
@@ -126,6 +133,11 @@ class HeadAttempt:
     def expected_count(self) -> int:
         """The positions to compute."""
         return self.spec.input_count - max(self.processed_position, self._assumed_position)
+
+    @property
+    def is_queued(self) -> bool:
+        """Whether its input may precede a new one. That of a detached attempt does not while it waits for KV."""
+        return not (self.has_token or (self.is_detached and self.unopened_count is None))
 
     @property
     def _assumed_position(self) -> int:

@@ -18,8 +18,9 @@ from stagewire.pipeline.head.shared_prefixes import (
     remove_base,
     sum_blocks,
 )
+from stagewire.pipeline.head.suspects import list_startable_attempts
 from stagewire.pipeline.head.token_outbox import TokenOutbox
-from stagewire.pipeline.head.turns import has_finished_turn, list_turn_victims
+from stagewire.pipeline.head.turns import has_finished_turn, list_turn_victims, list_victims_of_detached
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
 from stagewire.pipeline.messages import (
     CLASS_OFFSETS_S,
@@ -98,7 +99,9 @@ class HeadAttemptTable:
             self._start_waiting_attempts()
             self.batcher.send_batches()
             return
-        attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.priority, request.is_preemptible)
+        attempt = HeadAttempt(
+            spec, request, request.token_limit, now, now, request.priority, request.is_preemptible, request.is_detached
+        )
         self._prefix_order.add_attempt(attempt)
         find_base(attempt, self._prefix_order)
         if request.limits is not None and not self._can_admit(attempt, request.limits):
@@ -129,16 +132,17 @@ class HeadAttemptTable:
             Prefill(
                 attempt_id,
                 compute_effective_deadline(attempt, position_time_s) - now,
-                attempt.expected_count,
+                attempt.expected_count if attempt.is_queued else 0,
                 attempt.unopened_count is None and not is_waiting_for_base(attempt),
                 now - attempt.waiting_since,
                 attempt.unopened_count == 0,
-                attempt.spec.input_count - attempt.start_position,
+                attempt.spec.input_count - attempt.start_position if attempt.is_queued else 0,
                 preceding_counts.get(attempt, 0),
                 attempt.priority,
                 attempt.is_replay,
                 max(attempt.fetch_times.values(), default=0.0),
-                attempt.deferred_count,
+                attempt.deferred_count if attempt.is_queued else 0,
+                attempt.is_detached,
             )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token
@@ -154,10 +158,11 @@ class HeadAttemptTable:
         return [attempt_id for attempt_id, attempt in self.attempts.items() if attempt not in active]
 
     def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
-        preemptible_ids = set(credits.preemptible_ids)
+        preemptible_ids, detached_ids = set(credits.preemptible_ids), set(credits.detached_ids)
         for attempt_id, token_limit in credits.token_limits.items():
             if reader := self.reader_table.readers.get(attempt_id):
                 priority = credits.priorities.get(attempt_id, Priority.DEFAULT)
+                reader.is_detached = attempt_id in detached_ids
                 self._renew_reader(reader, token_limit, priority, attempt_id in preemptible_ids)
             else:
                 self.report_end(entry, attempt_id, EndReason.EXPIRED)
@@ -322,8 +327,8 @@ class HeadAttemptTable:
 
     def _can_admit(self, attempt: HeadAttempt, limits: AdmissionLimits) -> bool:
         """The positions that it shares with its base are its own work, and no backlog."""
-        backlog_count = sum(item.expected_count for item in self.attempts.values() if not item.has_token)
-        if (base := attempt.base) is not None and not base.has_token:
+        backlog_count = sum(item.expected_count for item in self.attempts.values() if item.is_queued)
+        if (base := attempt.base) is not None and base.is_queued:
             backlog_count -= min(base.expected_count, max(0, attempt.shared_count - base.processed_position))
         block_count = attempt.reserved_block_count - attempt.shared_count // BLOCK_POSITIONS
         has_blocks = can_admit_blocks(self.batcher.cost, self.count_free_blocks(), block_count, attempt.priority)
@@ -366,15 +371,14 @@ class HeadAttemptTable:
             self._broadcast(OpenSequence(wiring.pipeline, wiring.epoch, spec, position_time_s, cost.ring_time_s))
 
     def _choose_waiting_attempt(self) -> HeadAttempt | None:
-        """Attempts that may crash a stage run one at a time, so that a crash identifies its cause."""
         candidates = [item for item in self._waiting if not is_waiting_for_base(item)]
-        if any(item.may_crash_stage for item in candidates) and any(
-            item.may_crash_stage and item.unopened_count is not None for item in self.attempts.values()
-        ):
-            candidates = [item for item in candidates if not item.may_crash_stage]
         return min(
-            candidates,
-            key=lambda item: (item.is_preemptible, item.waiting_since + CLASS_OFFSETS_S[item.input_priority]),
+            list_startable_attempts(candidates, self.attempts.values(), self._clock.now()),
+            key=lambda item: (
+                item.is_preemptible,
+                item.is_detached,
+                item.waiting_since + CLASS_OFFSETS_S[item.input_priority],
+            ),
             default=None,
         )
 
@@ -420,7 +424,7 @@ class HeadAttemptTable:
         return [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
 
     def _choose_victim(self, waiting: HeadAttempt) -> HeadAttempt | None:
-        """Attempts without a client yield at once. Others take turns only to keep the promise of a token in 30 s.
+        """Preemptible attempts yield at once. Others take turns only to keep the promise of a token in 30 s.
 
         Admission reserves KV, so that happens only after a fault, or if many outputs outgrow their reserves.
         """
@@ -428,9 +432,11 @@ class HeadAttemptTable:
             return None
         running, now = self._list_running_attempts(), self._clock.now()
         victims = [attempt for attempt in running if attempt.is_preemptible]
+        if not victims and waiting.is_detached:
+            victims = list_victims_of_detached(waiting, running, now)
         if not victims and waiting.priority is not Priority.BATCH:
             victims = [item for item in running if item.priority is Priority.BATCH and has_finished_turn(item, now)]
-        if not victims:
+        if not (victims or waiting.is_detached):
             position_time_s = self.batcher.cost.estimate_position_time(len(running) - 1, waiting.remaining_count / 2)
             victims = list_turn_victims(waiting, self._waiting, running, position_time_s, now)
         return min(victims, key=lambda attempt: attempt.priority, default=None)

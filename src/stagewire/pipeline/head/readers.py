@@ -50,7 +50,9 @@ class ReaderTable:
         return None if is_separate else self._attempts.get(request.spec.request_id)
 
     def add_reader(self, attempt: HeadAttempt, entry: ActorAddress, request: OpenAttempt, now: float) -> Reader:
-        reader = Reader(request.spec.attempt_id, entry, attempt, now, request.priority, request.is_preemptible)
+        reader = Reader(
+            request.spec.attempt_id, entry, attempt, now, request.priority, request.is_preemptible, request.is_detached
+        )
         self.readers[reader.attempt_id] = reader
         attempt.readers.append(reader)
         if not attempt.is_closed:

@@ -16,6 +16,16 @@ def has_finished_turn(attempt: HeadAttempt, now: float, *, is_other_due: bool = 
     return decode_s >= MIN_DECODE_FACTOR * attempt.setup_s
 
 
+def list_victims_of_detached(first: HeadAttempt, running: list[HeadAttempt], now: float) -> list[HeadAttempt]:
+    """Return the `running` attempts that may yield to the detached attempt `first`.
+
+    Its wait starts at `opened_at`, because a turn of it may end without a token. All of `running` must have finished
+    their turns, because a victim would otherwise restart before `first` has room.
+    """
+    is_due = now - first.opened_at > MAX_QUEUE_TIME_S
+    return running if is_due and all(has_finished_turn(attempt, now) for attempt in running) else []
+
+
 def list_turn_victims(
     first: HeadAttempt, waiting: list[HeadAttempt], running: list[HeadAttempt], position_time_s: float, now: float
 ) -> list[HeadAttempt]:
@@ -23,10 +33,16 @@ def list_turn_victims(
 
     The turns begin early enough for the last replay to be in time. A victim yields only once the replay that replaces
     it can start, because it would otherwise wait for the whole queue before its own wait begins.
+
+    A detached attempt yields even during its input. It still finishes, because its reservation limits admission.
     """
     waited_s, own_s = now - first.waiting_since, first.remaining_count * position_time_s
-    others_s = position_time_s * sum(item.remaining_count for item in waiting if not item.is_preemptible) - own_s
-    if waited_s <= MAX_QUEUE_TIME_S and (others_s <= 0 or waited_s + own_s + others_s <= MAX_TOKEN_WAIT_S):
+    awaited = (item for item in waiting if not (item.is_preemptible or item.is_detached))
+    others_s = position_time_s * sum(item.remaining_count for item in awaited) - own_s
+    is_early = waited_s + own_s + others_s <= MAX_TOKEN_WAIT_S
+    if (detached := [item for item in running if item.is_detached]) and (waited_s > MAX_QUEUE_TIME_S or not is_early):
+        return detached
+    if waited_s <= MAX_QUEUE_TIME_S and (others_s <= 0 or is_early):
         return []
     is_due = PROMISED_WAIT_S - PREEMPTION_MARGIN_S <= waited_s + own_s < PROMISED_WAIT_S
     replay_times = (item.remaining_count * position_time_s for item in running if item.is_replay and not item.has_token)
