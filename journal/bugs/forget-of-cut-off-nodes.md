@@ -16,6 +16,7 @@ another clock sets its rows aside and imports them, unfinished ones too. Within 
 [request-log-merge.md](../request-log-merge.md) has the design and what failed.
 
 **Test.** `test_both_sides_of_a_forget_keep_their_requests_cancels_and_deletes`, with 0 and 20 view changes, and
-`test_random_disasters.py`.
+`test_random_disasters.py`. `tests/scenarios/test_two_histories.py` repeats the tester's case on real processes, with a
+second node on the small side, because a DELETE now needs two disks.
 
 **Cost.** Format 5. A group answers late or with 503 while it imports. A request that both sides ended keeps one outcome.
