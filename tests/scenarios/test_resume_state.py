@@ -38,6 +38,7 @@ async def test_proxy_returns_the_tokens_that_no_node_has():
 
     async def read_texts(session):
         request_ids = await asyncio.gather(*(read_stream(session, path) for path in BODIES))
+        await asyncio.to_thread(cluster.wait_until_ready)  # A stream needs one entry node, and a lookup a majority.
         return [(await (await session.get(f"/v1/requests/{item}")).json())["text"] for item in request_ids]
 
     with LocalCluster(Config(model=ModelConfig(stage_count=2), compute=ComputeConfig(delay_ms=10))) as cluster:

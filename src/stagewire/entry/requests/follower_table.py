@@ -71,7 +71,7 @@ class FollowerTable:
                 saved.pipeline, saved.standby, saved.stalled_s, delivered_count=saved.delivered_count, epoch=saved.epoch
             )
             heard_at = follower.created_at
-            status = DriverStatus("", "paused", True, False, "")
+            status = DriverStatus("", "paused", True, True, "")  # It may have had a client, which has later tokens.
             follower.tokens, follower.recorded_on = saved.tokens, saved.recorded_on
             follower.drivers[""] = KnownDriver(status, checkpoint, saved.tokens.end_index, heard_at, heard_at)
 
