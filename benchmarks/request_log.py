@@ -225,7 +225,8 @@ def create_decided_rows(request_count):
 
 
 async def store_rows(log, group_id, registers):
-    await log.context.rows.run_transaction([group_id], lambda each: each.store_rows(group_id, registers))
+    view = log.context.views.views[group_id]
+    await log.context.rows.run_transaction([group_id], lambda each: each.store_rows(view, registers))
 
 
 async def fill_log(log, request_count):
