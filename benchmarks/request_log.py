@@ -58,6 +58,7 @@ class ManualStream:
     status = "running"
     is_stopped = False
     pipeline = 0
+    uncached_count = 0
 
     def get_checkpoint(self):
         return Checkpoint(0, 1, 0.0, 0)
