@@ -12,7 +12,7 @@ from stagewire.entry.request_log import groups, view_change, views
 from stagewire.entry.request_log.ids import format_request_id
 from stagewire.entry.request_log.registers import RowState
 from tests.support.old_formats import load_disk
-from tests.support.request_log import LogCluster, create_content, generate_keys
+from tests.support.request_log import LogCluster, generate_keys
 
 
 @pytest.fixture
@@ -171,12 +171,24 @@ def test_row_of_a_request_whose_tombstone_was_dropped_is_withheld_and_reported(s
         assert large.log.get_statistics()["request_log_rows_withheld"] == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history that lost has dropped the tombstone")
+def test_delete_survives_a_merge_that_comes_after_its_tombstone_was_dropped(short_tombstone_lifetime):
+    with LogCluster(retention_s=10) as cluster:
+        request = cluster.start().nodes[0].create_request("key")
+        (large, _), _ = split_history(cluster)
+        large.run(large.log.erase_request(large.decide_request(large.read_request(request), lifetime_s=10)))
+        cluster.world.run_until(lambda: not large.list_row_states(request), 90)
+        cluster.network.heal()
+        cluster.world.run_for(15)
+        assert read_statuses(large, request) == [None]
+
+
 def test_store_keeps_its_rows_and_its_drain_waits_until_they_are_imported():
     with LogCluster() as cluster:
         keys = generate_keys(0)
         first = cluster.start().nodes[0].create_request(next(keys))
         (large, other), small_side = split_history(cluster)
-        missed = large.complete_request(next(keys))
+        missed = large.create_request(next(keys))
         cluster.world.run_for(1)
         other.lose_power()
         for node in small_side:
@@ -192,7 +204,7 @@ def test_store_keeps_its_rows_and_its_drain_waits_until_they_are_imported():
         for node in small_side:
             cluster.restart_node(node)
         cluster.drain_node(large)
-        assert cluster.nodes[0].read_request(missed).content == create_content()
+        assert cluster.nodes[0].read_request(missed).content.record == b"secret prompt"
 
 
 def test_accepted_successor_closes_its_group_if_rebooted_members_complete_it(monkeypatch):
