@@ -308,7 +308,7 @@ class Acceptor:
             state.view.epoch if state.staged_offsets else state.installed_epoch,
             state.ballot,
             state.successor,
-            tables.read_digests(self.connection, state),
+            tables.read_digests(self.connection, state, must_cover_rows=vote.successor is None),
             tables.read_watermark_ms(self.connection, state.segment_id, vote.horizon_ms),
         )
 

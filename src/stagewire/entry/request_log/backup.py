@@ -12,17 +12,21 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from stagewire.entry.request_log import log_schema
+from stagewire.entry.request_log import integrity, log_schema
 from stagewire.entry.request_log.disk import (
     DATABASE_NAME,
+    CorruptionError,
     DirectoryInUseError,
     DiskError,
     SqliteDisk,
+    convert_error,
+    decode_text,
     open_disk,
     sync_path,
 )
 from stagewire.entry.request_log.disk_space import MAX_CHECKPOINT_BYTES
 from stagewire.entry.request_log.marker import check_private_directory, get_marker_path
+from stagewire.entry.request_log.migration import old_rows
 from stagewire.entry.request_log.store import STATE_KEY, StoreState
 from stagewire.errors import UsageError
 
@@ -140,12 +144,23 @@ async def _request_copy(data_directory: Path, target_path: Path, user_id: int) -
         raise DiskError(message)
 
 
+def _verify_copy(connection: sqlite3.Connection) -> None:
+    try:
+        integrity.verify_database(connection)
+        if log_schema.read_version(connection):
+            old_rows.verify_rows(connection)
+    except (CorruptionError, sqlite3.Error, UnicodeDecodeError) as error:
+        if isinstance(convert_error(error), CorruptionError):
+            raise DiskError(f"the database is damaged: {error}") from error
+        raise
+
+
 def _finish_copy(path: Path) -> None:
     """Check the copy, and clear its incarnation, so that no marker can prove a store that is restored from it."""
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute("PRAGMA locking_mode = EXCLUSIVE")
-        if (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
-            raise DiskError(f"the database is damaged: {problem}")
+        connection.text_factory = decode_text
+        _verify_copy(connection)
         is_current = log_schema.read_version(connection) == log_schema.FORMAT_VERSION
         if is_current and (data := log_schema.read_metadata(connection).get(STATE_KEY)):
             state = replace(msgspec.msgpack.decode(data, type=StoreState), incarnation=0)

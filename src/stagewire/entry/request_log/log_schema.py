@@ -2,6 +2,8 @@
 
 import sqlite3
 from contextlib import closing
+from functools import cache
+from typing import Any, NamedTuple
 
 from stagewire.entry.request_log.views import compute_hash
 from stagewire.errors import UsageError
@@ -65,10 +67,20 @@ _MIGRATIONS = (
         WHERE group_id = old.group_id AND state = old.state AND bucket_ms = old.bucket_ms AND row_count <= 0;
     END""",
     ),
-    (),  # Version 5 appends fields to a group's state and to its views, and gives a group's rows segments.
+    (  # Version 5 also appends fields to a group's state and to its views, and gives a group's rows segments.
+        "CREATE INDEX registers_by_key_only ON registers (key)",
+        "CREATE INDEX registers_undecided ON registers (group_id) WHERE state < 3",
+    ),
 )
 FORMAT_VERSION = len(_MIGRATIONS)
 FIRST_GROUP_VERSION = 4  # The requests of an earlier version must be imported.
+TABLE_NAMES = ("metadata", "requests", "groups", "registers", "digests")
+
+
+class Index(NamedTuple):
+    name: str
+    columns: tuple[str, ...]
+    condition: str  # On the rows that have an entry.
 
 
 def read_version(connection: sqlite3.Connection) -> int:
@@ -90,14 +102,42 @@ def migrate_schema(connection: sqlite3.Connection, version: int, metadata: dict[
     write_metadata(connection, metadata)
 
 
-def check_columns(connection: sqlite3.Connection) -> None:
+@cache
+def _query_intact_schema(query: str, version: int = FORMAT_VERSION) -> list[Any]:
+    with closing(sqlite3.connect(":memory:")) as connection:
+        for statements in _MIGRATIONS[:version]:
+            for statement in statements:
+                connection.execute(statement)
+        return connection.execute(query).fetchall()
+
+
+def check_columns(connection: sqlite3.Connection, version: int = FORMAT_VERSION) -> None:
     """The tables' definitions are stored as text, which no checksum covers."""
-    with closing(sqlite3.connect(":memory:")) as expected:
-        migrate_schema(expected, 0, {})
-        for table in ("metadata", "requests", "groups", "registers", "digests"):
-            query = f"PRAGMA table_info({table})"
-            if connection.execute(query).fetchall() != expected.execute(query).fetchall():
-                raise sqlite3.DatabaseError(f"the definition of the table {table} is damaged")
+    for table in TABLE_NAMES:
+        query = f"PRAGMA table_info({table})"
+        if connection.execute(query).fetchall() != _query_intact_schema(query, version):
+            raise sqlite3.DatabaseError(f"the definition of the table {table} is damaged")
+
+
+def list_corrections(connection: sqlite3.Connection, version: int = FORMAT_VERSION) -> list[str]:
+    """Return the statements that restore the damaged or missing definitions of indexes and triggers."""
+    query = "SELECT name, sql FROM sqlite_master WHERE type != 'table' AND sql IS NOT NULL"
+    stored = {name: str(sql).split() for name, sql in connection.execute(query)}
+    statements: list[str] = []
+    for name, sql in _query_intact_schema(query, version):
+        if stored.get(name) != sql.split():
+            statements += f"DROP {'TRIGGER' if 'TRIGGER' in sql else 'INDEX'} IF EXISTS {name}", sql
+    return statements
+
+
+@cache
+def list_indexes(table: str) -> list[Index]:
+    indexes = []
+    query = f"SELECT name, coalesce(sql, '') FROM sqlite_master WHERE type = 'index' AND tbl_name = '{table}'"
+    for name, sql in _query_intact_schema(query):
+        columns = tuple(column for _, _, column in _query_intact_schema(f"PRAGMA index_info({name})"))
+        indexes.append(Index(name, columns, sql.partition(" WHERE ")[2] or "1"))
+    return indexes
 
 
 def delete_metadata(connection: sqlite3.Connection, key: str) -> None:

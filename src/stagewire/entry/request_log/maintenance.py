@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from stagewire.entry.request_log import tables
+from stagewire.entry.request_log import integrity, tables
 from stagewire.entry.request_log.acceptor import Acceptor
 from stagewire.entry.request_log.directory import wait_for_event
 from stagewire.entry.request_log.disk import DiskError
@@ -119,6 +119,7 @@ class Maintenance:
                     self._handle_view(view)
 
     async def _erase_expired_rows(self) -> None:
+        previous_keys: list[tuple[str, str]] = []
         while self._views.active_views:
             times_ms = {
                 state.segment_id: int(1000 * self._views.get_time_s(group_id))
@@ -126,8 +127,9 @@ class Maintenance:
                 if (state := self._rows.groups.get(group_id)) and state.view.clock_id == view.clock_id
             }
             keys = await self._store.run_transaction(partial(tables.list_expired_keys, times_ms=times_ms))
-            if not keys:
+            if not keys or keys == previous_keys:  # A page that cannot be erased must not delay the other work.
                 return
+            previous_keys = keys
             group_ids = dict.fromkeys(group_id for group_id, _ in keys)
             await self._rows.run_transaction(group_ids, partial(Acceptor.load_registers, keys=keys))
 
@@ -159,13 +161,16 @@ class Maintenance:
                     await rows.run_transaction([], lambda acceptor: None, DECISION_RESERVE_FRACTION)
 
     async def _verify_rows(self) -> None:
-        row_id = 0
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-            with suppress(DiskError):
-                row_id = await self._store.run_transaction(partial(tables.verify_rows, after_row_id=row_id))
-                if not row_id:
-                    await asyncio.sleep(VERIFICATION_PAUSE_S)
+            for verify_page in integrity.VERIFICATION_STEPS:
+                cursor = 0
+                while True:
+                    with suppress(DiskError):
+                        if not (cursor := await self._store.run_transaction(partial(verify_page, cursor=cursor))):
+                            break
+                    await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            await asyncio.sleep(VERIFICATION_PAUSE_S)
 
     async def _pull_rows(self) -> None:
         """Pull from each member in turn, and at once from one that has been silent."""

@@ -9,8 +9,8 @@ from typing import Any
 from stagewire.entry.request_log import tables
 from stagewire.entry.request_log.disk import Disk, DiskError
 from stagewire.entry.request_log.ids import GROUP_ID_LENGTH
+from stagewire.entry.request_log.index_checks import MAX_ROW_ID
 
-MAX_ROW_ID = 2**63 - 1
 SKIP_DIVISOR = 16  # Behind a damaged range of row ids, at most this fraction of its length is skipped too.
 
 _Values = tuple[Any, ...]  # A row id, and then the table's columns.
@@ -38,6 +38,7 @@ async def salvage_rows(disk: Disk) -> int:
 
 def _read_page(connection: sqlite3.Connection, table: str, after_id: int) -> tuple[list[_Values], int | None]:
     """Return rows, and the next page's `after_id` or None. A query fails as a whole, so each reads one row."""
+    connection.execute("PRAGMA writable_schema = ON")  # SQLite then ignores a definition that it cannot parse.
     query = f"SELECT rowid, * FROM {table} WHERE rowid > ? ORDER BY rowid LIMIT 1"
     page: list[_Values] = []
     byte_count = skipped_count = 0

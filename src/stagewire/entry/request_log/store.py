@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
-from stagewire.entry.request_log import log_schema, tables
+from stagewire.entry.request_log import index_checks, integrity, log_schema, tables
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError, ReadError
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.disk_timeout import CHECK_INTERVAL_S, DISK_TIMEOUT_S, DiskWatchdog
@@ -66,7 +66,6 @@ class Store:
         self._transaction_number = 0
         self._marked_number = 0
         self._condition = _Condition.INTACT
-        self._damaged_row_ids: set[int] = set()
         self._repair_at = 0.0
         self._may_have_dropped_pages = True  # See `probe_disk`.
         self._initial_metadata: dict[str, bytes | None] = {}
@@ -125,6 +124,8 @@ class Store:
             self.incarnation, self._offset_s = state.incarnation, max(self._offset_s, state.offset_s)
         else:
             self._renew_incarnation()
+        with suppress(DiskError):  # `probe_disk` repairs the damage.
+            await self._run_checked(integrity.verify_at_start, 0.0)
 
     async def _migrate_schema(self, version: int) -> None:
         values: dict[str, object] = {} if version else {"first_address": self._environment.network.address}
@@ -182,8 +183,7 @@ class Store:
         except DiskError:
             self._repair_at = clock.now() + REPAIR_BACKOFF_FACTOR * (clock.now() - started_at)
             raise
-        self.damaged_row_count += len(self._damaged_row_ids)
-        self._condition, self._damaged_row_ids = _Condition.INTACT, set()
+        self._condition = _Condition.INTACT
 
     async def _check_database(self) -> None:
         try:
@@ -197,9 +197,11 @@ class Store:
             raise
 
     async def _repair_database(self) -> None:
-        repair = partial(tables.repair_tables, damaged_row_ids=sorted(self._damaged_row_ids))
         if await self._disk.run_transaction(log_schema.read_version, durable=False):
+            row_ids = await self._disk.run_transaction(tables.list_damaged_rows, durable=False)
+            repair = partial(tables.repair_tables, damaged_row_ids=row_ids)
             await self._disk.run_transaction(repair, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
+            self.damaged_row_count += len(row_ids)
         else:  # An earlier repair reset the database, and then failed.
             await self._migrate_schema(0)
 
@@ -285,8 +287,7 @@ class Store:
             self._environment.log.write_event("request_log_write_failed", error=str(error))
         self.is_writable = False
         self._may_have_dropped_pages = True
-        if isinstance(error, tables.DamagedRowError):  # The row was read, so its checksum is proof.
-            self._damaged_row_ids.update(error.row_ids)
+        if isinstance(error, tables.DamagedRowError | index_checks.DamagedIndexError):  # The bytes were read.
             self._record_damage(error)
         elif isinstance(error, CorruptionError) and self.store_id and self._condition is _Condition.INTACT:
             self._condition = _Condition.SUSPECTED
@@ -303,7 +304,7 @@ class Store:
 
 
 def _check_integrity(connection: sqlite3.Connection) -> None:
-    if (problem := connection.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+    if problem := index_checks.find_problem(connection):
         raise sqlite3.DatabaseError(problem)
 
 

@@ -10,7 +10,9 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from stagewire.entry.request_log import index_checks, log_schema
 from stagewire.entry.request_log.disk import CorruptionError
+from stagewire.entry.request_log.index_checks import DamagedIndexError, confirm_entries, list_entries
 from stagewire.entry.request_log.interface import Ballot, StoreId
 from stagewire.entry.request_log.log_messages import Digests, RowCursor
 from stagewire.entry.request_log.registers import NO_BALLOT, BodyId, Register, RowState, Value
@@ -25,21 +27,29 @@ LIVE = 0  # The `staged_for` of a row that is not staged. It is negative if the 
 SEGMENT_SEPARATOR = "."
 
 _UNDECIDED = f"state < {RowState.DECIDED}"
+_DECIDED_STATES = f"({RowState.DECIDED}, {RowState.ERASED})"
+_KEY_TEXT = "CAST(registers.key AS TEXT)"  # A flipped bit can make it a blob, which JSON cannot hold.
 _BY_KEY = "registers INDEXED BY registers_by_key"
 _BY_EXPIRY = "registers INDEXED BY registers_by_expiry"
-_LISTED_KEYS = (
-    f"json_each(?) CROSS JOIN {_BY_KEY} ON group_id = json_extract(value, '$[0]') "
-    "AND registers.key = json_extract(value, '$[1]')"
-)
+# These two indexes confirm that a query on one of the others has omitted no row.
+_BY_KEY_ONLY = "registers INDEXED BY registers_by_key_only"
+_UNDECIDED_ROWS = "registers INDEXED BY registers_undecided"
+_IS_LISTED = "group_id = json_extract(value, '$[0]') AND registers.key = json_extract(value, '$[1]')"
+_LISTED_KEYS = f"json_each(?) CROSS JOIN {_BY_KEY} ON {_IS_LISTED}"
 _LISTED_ROWS = f"{_LISTED_KEYS} AND staged_for = {LIVE}"
+_MATCHES_ROW = "EXISTS (SELECT 1 FROM registers AS stored NOT INDEXED WHERE {})".format(
+    " AND ".join(
+        f"stored.{column} = registers.{column}"
+        for column in ("row_id", "group_id", "key", "staged_for", "state", "expires_at_ms")
+    )
+)
 _decode_register = msgspec.msgpack.Decoder(Register).decode
 _decode_summaries = msgspec.json.Decoder(list[tuple[int, int, str, int]]).decode
 
 
 class DamagedRowError(CorruptionError):
-    def __init__(self, row_ids: Sequence[int] = ()) -> None:
+    def __init__(self) -> None:
         super().__init__("a row does not match its checksum")
-        self.row_ids = row_ids
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
@@ -116,6 +126,10 @@ def get_group_id(segment_id: str) -> str:
     return segment_id.partition(SEGMENT_SEPARATOR)[0]
 
 
+def _compute_row_hash(key: str, expires_at_ms: int) -> int:
+    return compute_hash((key, expires_at_ms)) & ROW_HASH_MASK
+
+
 def encode_row(state: GroupState, register: Register, staged_for: int = LIVE, *, segment_id: str = "") -> Row:
     key, value, view = register.key, register.value, state.view
     expires_at_ms = value.expires_at_ms if value else 0
@@ -126,7 +140,7 @@ def encode_row(state: GroupState, register: Register, staged_for: int = LIVE, *,
         int(register.state),
         expires_at_ms,
         expires_at_ms - expires_at_ms % view.bucket_ms,
-        compute_hash((key, expires_at_ms)) & ROW_HASH_MASK,
+        _compute_row_hash(key, expires_at_ms),
         msgspec.msgpack.encode(replace(register, key="", value=value and replace(value, body=b""))),
         value.body if value else b"",
     )
@@ -157,8 +171,12 @@ def read_groups(connection: sqlite3.Connection, group_ids: Iterable[str] | None 
     if group_ids is None:
         states = list(_decode_groups(connection, "groups"))
     else:
-        source = "json_each(?) CROSS JOIN groups ON group_id = value"
-        states = list(_decode_groups(connection, source, _encode_json(list(group_ids))))
+        listed_ids = _encode_json(group_ids := list(group_ids))
+        states = list(_decode_groups(connection, "json_each(?) CROSS JOIN groups ON group_id = value", listed_ids))
+        if len(states) < len(group_ids):
+            query = "SELECT count(*) FROM groups NOT INDEXED WHERE group_id IN (SELECT value FROM json_each(?))"
+            if connection.execute(query, (listed_ids,)).fetchone()[0] > len(states):
+                raise DamagedIndexError("the index of the table groups lacks a row")
     if not all(states):
         raise DamagedRowError
     return {state.view.group_id: state for state in states if state}
@@ -184,34 +202,63 @@ def _read_rows(
         rows.append(Row(*values))
         byte_count += len(values[-2]) if isinstance(values[-2], bytes) else 0
     cursor.close()
-    if damaged_ids := [row.row_id or 0 for row in rows if not row.is_intact]:
-        raise DamagedRowError(damaged_ids)
+    if not all(row.is_intact for row in rows):
+        raise DamagedRowError
     return rows
+
+
+def _list_row_entries(rows: Iterable[Row]) -> list[index_checks.Entry]:
+    return [(row.row_id, row.key) for row in rows]
 
 
 def read_rows(
     connection: sqlite3.Connection, keys: Sequence[tuple[str, str]], *, includes_staged: bool = False
 ) -> list[Row]:
     """Read the rows of the pairs of a segment id and a key, in their order."""
-    source = _LISTED_KEYS if includes_staged else _LISTED_ROWS
-    return _read_rows(connection, source, [_encode_json(keys)]) if keys else []
+    if not keys:
+        return []
+    condition, parameters = "" if includes_staged else f" AND staged_for = {LIVE}", [_encode_json(keys)]
+    rows = _read_rows(connection, _LISTED_KEYS + condition, parameters)
+    if includes_staged or len(rows) < len(keys):
+        source = f"json_each(?) CROSS JOIN {_BY_KEY_ONLY} ON {_IS_LISTED}{condition}"
+        confirm_entries(connection, _list_row_entries(rows), source, parameters)
+    return rows
+
+
+def _list_confirmed_entries(
+    connection: sqlite3.Connection, indexes: tuple[str, str], condition: str, parameters: Sequence[object]
+) -> list[index_checks.Entry]:
+    entries = list_entries(connection, f"{indexes[0]} WHERE {condition}", parameters)
+    confirm_entries(connection, entries, f"{indexes[1]} WHERE {condition}", parameters)
+    return entries
 
 
 def read_segment_rows(connection: sqlite3.Connection, segment_id: str, after_key: str) -> list[Row]:
     """Read one page of a segment. It ends with all the rows of its last key."""
-    source = f"{_BY_KEY} WHERE group_id = ? AND key > ? ORDER BY key LIMIT {PAGE_ROW_COUNT}"
-    if not (rows := _read_rows(connection, source, (segment_id, after_key), PAGE_BYTES)):
-        return []
-    last_rows = read_rows(connection, [(segment_id, rows[-1].key)], includes_staged=True)
-    return [row for row in rows if row.key != rows[-1].key] + last_rows
+    condition = "group_id = ? AND key > ?"
+    source = f"{_BY_KEY} WHERE {condition} ORDER BY key LIMIT {PAGE_ROW_COUNT}"
+    if rows := _read_rows(connection, source, (segment_id, after_key), PAGE_BYTES):
+        last_rows = read_rows(connection, [(segment_id, rows[-1].key)], includes_staged=True)
+        rows = [row for row in rows if row.key != rows[-1].key] + last_rows
+    source = f"{_BY_EXPIRY} WHERE {condition} AND coalesce(key <= ?, TRUE)"
+    parameters = segment_id, after_key, rows[-1].key if rows else None
+    confirm_entries(connection, _list_row_entries(rows), source, parameters)
+    return rows
 
 
 def list_segment_ids(connection: sqlite3.Connection, group_id: str) -> list[str]:
     """Return the group's segments that have a row."""
-    query = f"SELECT group_id FROM {_BY_KEY} WHERE group_id >= ? ORDER BY group_id LIMIT 1"
+    segment_ids = _list_indexed_segments(connection, _BY_KEY, group_id)
+    if segment_ids != _list_indexed_segments(connection, _BY_EXPIRY, group_id):
+        raise DamagedIndexError(f"two indexes differ in the segments of group {group_id}")
+    return segment_ids
+
+
+def _list_indexed_segments(connection: sqlite3.Connection, index: str, group_id: str) -> list[str]:
+    query = f"SELECT group_id FROM {index} WHERE group_id >= ? ORDER BY group_id LIMIT 1"
     segment_ids, start = [], group_id
     while (row := connection.execute(query, (start,)).fetchone()) and get_group_id(str(row[0])) == group_id:
-        if row[0] < start:
+        if not isinstance(row[0], str) or row[0] < start:
             raise DamagedRowError
         segment_ids.append(row[0])
         start = f"{row[0]} "  # The lowest printable character.
@@ -221,50 +268,65 @@ def list_segment_ids(connection: sqlite3.Connection, group_id: str) -> list[str]
 def read_watermark_ms(connection: sqlite3.Connection, segment_id: str, horizon_ms: int) -> int:
     """Return the latest creation time of the decided rows that expire before `horizon_ms`."""
     query = (
-        f"SELECT json_group_array(json_array(row_id, hex(header))) FROM {_BY_EXPIRY} "
+        f"SELECT json_group_array(hex(header)) FROM {_BY_EXPIRY} "
         f"WHERE group_id = ? AND state IN ({RowState.DECIDED}, {RowState.ERASED}) AND expires_at_ms < ?"
     )
     items = msgspec.json.decode(connection.execute(query, (segment_id, horizon_ms)).fetchone()[0])
-    return max((_decode_header(*item).created_at_ms for item in items), default=0)
+    return max((_decode_header(item).created_at_ms for item in items), default=0)
 
 
-def _decode_header(row_id: int, hex_header: str) -> Value:
+def _decode_header(hex_header: str) -> Value:
     try:
         value = _decode_register(bytes.fromhex(hex_header)).value
     except ValueError:
         value = None
     if value is None:
-        raise DamagedRowError([row_id])
+        raise DamagedRowError
     return value
 
 
+def _read_undecided_rows(connection: sqlite3.Connection, condition: str, parameters: Sequence[object]) -> list[Row]:
+    rows = _read_rows(connection, f"{_BY_EXPIRY} WHERE {condition}", parameters)
+    source = f"{_UNDECIDED_ROWS} WHERE {_UNDECIDED} AND {condition}"
+    confirm_entries(connection, _list_row_entries(rows), source, parameters)
+    return rows
+
+
 def read_undecided_rows(connection: sqlite3.Connection, segment_id: str, *, includes_staged: bool = False) -> list[Row]:
-    source = f"{_BY_EXPIRY} WHERE group_id = ? AND {_UNDECIDED} AND state != {RowState.ABSENT}"
-    return _read_rows(connection, f"{source} AND (? OR staged_for = {LIVE})", (segment_id, includes_staged))
+    condition = f"group_id = ? AND {_UNDECIDED} AND state != {RowState.ABSENT} AND (? OR staged_for = {LIVE})"
+    return _read_undecided_rows(connection, condition, (segment_id, includes_staged))
 
 
 def read_running_sizes(connection: sqlite3.Connection, segment_id: str) -> dict[BodyId, int]:
     """Return the size of each body of a running request that the store has. It reads no body, and no checksum."""
-    query = (
-        f"SELECT json_group_array(json_array(row_id, key, hex(header), length(body))) FROM {_BY_EXPIRY} "
-        f"WHERE group_id = ? AND state = {RowState.RUNNING} AND length(body)"
-    )
+    condition = f"group_id = ? AND state = {RowState.RUNNING} AND length(body)"
+    columns = f"row_id, {_KEY_TEXT}, hex(header), length(body)"
+    query = f"SELECT json_group_array(json_array({columns})) FROM {_BY_EXPIRY} WHERE {condition}"
     items = msgspec.json.decode(connection.execute(query, (segment_id,)).fetchone()[0])
-    return {(key, _decode_header(row_id, header).nonce): size for row_id, key, header, size in items}
+    source = f"{_UNDECIDED_ROWS} WHERE {_UNDECIDED} AND {condition}"
+    confirm_entries(connection, (tuple(item[:2]) for item in items), source, (segment_id,))
+    return {(key, _decode_header(header).nonce): size for _, key, header, size in items}
 
 
 def read_cleared_rows(connection: sqlite3.Connection, segment_id: str) -> list[Row]:
     """Read the live rows without a value. One with a ballot outranks an earlier value on another member."""
-    return _read_rows(connection, f"{_BY_EXPIRY} WHERE group_id = ? AND state = {RowState.ABSENT}", (segment_id,))
+    return _read_undecided_rows(connection, f"group_id = ? AND state = {RowState.ABSENT}", (segment_id,))
 
 
-def verify_rows(connection: sqlite3.Connection, after_row_id: int) -> int:
-    """Check the next page of rows, and return its last row id, or check the groups and return 0."""
+def verify_rows(connection: sqlite3.Connection, cursor: int) -> int:
+    """Check a page of rows after the row id `cursor`, with their index entries. Return its last row id, or 0."""
     source = f"registers WHERE row_id > ? ORDER BY row_id LIMIT {PAGE_ROW_COUNT}"
-    rows = _read_rows(connection, source, (after_row_id,), PAGE_BYTES)
-    if not rows:
-        read_groups(connection)
-    return rows[-1].row_id or 0 if rows else 0
+    if not (rows := _read_rows(connection, source, (cursor,), PAGE_BYTES)):
+        return 0
+    index_checks.verify_index_entries(connection, "registers", cursor, last_row_id := rows[-1].row_id or 0)
+    return last_row_id
+
+
+def list_damaged_rows(connection: sqlite3.Connection) -> list[int]:
+    """Return the row ids. It uses no index, from which SQLite would take the indexed columns."""
+    return [
+        row.row_id or 0 for row in map(Row._make, connection.execute("SELECT * FROM registers")) if not row.is_intact
+    ]
 
 
 def verify_group_rows(connection: sqlite3.Connection, group_id: str, after_key: str) -> str:
@@ -288,30 +350,36 @@ def _delete_rows(connection: sqlite3.Connection, row_ids: Sequence[int]) -> None
 
 
 def delete_undecided_rows(connection: sqlite3.Connection, segment_id: str, *, includes_live: bool) -> None:
-    query = f"DELETE FROM {_BY_EXPIRY} WHERE group_id = ? AND {_UNDECIDED} AND (? OR staged_for != {LIVE})"
-    connection.execute(query, (segment_id, includes_live))
+    condition = f"group_id = ? AND {_UNDECIDED} AND (? OR staged_for != {LIVE})"
+    entries = _list_confirmed_entries(connection, (_BY_EXPIRY, _UNDECIDED_ROWS), condition, (segment_id, includes_live))
+    _delete_rows(connection, [row_id or 0 for row_id, _ in entries])
 
 
 def delete_staged_rows(connection: sqlite3.Connection, segment_id: str, key: str) -> None:
-    query = f"DELETE FROM {_BY_KEY} WHERE group_id = ? AND key = ? AND staged_for != {LIVE}"
-    connection.execute(query, (segment_id, key))
+    """A row that its index omits stays until `delete_undecided_rows`."""
+    source = f"{_BY_KEY} WHERE group_id = ? AND key = ? AND staged_for != {LIVE} AND {_MATCHES_ROW}"
+    connection.execute(f"DELETE FROM registers WHERE row_id IN (SELECT row_id FROM {source})", (segment_id, key))
 
 
 def _list_deletion_page(
     connection: sqlite3.Connection, columns: str, source: str, parameters: Sequence[object]
 ) -> list[Any]:
+    """A damaged index entry could select a row that is still needed, or the same one for ever."""
     query = (
         f"SELECT json_group_array(json(item)) FROM (SELECT item, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size "
-        f"AS preceding_bytes FROM (SELECT {columns} AS item, length(body) AS size FROM {source} "
-        f"LIMIT {PAGE_ROW_COUNT})) WHERE preceding_bytes < {MAX_DELETE_BYTES}"
+        f"AS preceding_bytes FROM (SELECT iif({_MATCHES_ROW}, {columns}, NULL) AS item, "
+        f"coalesce(length(body), 0) AS size FROM {source} LIMIT {PAGE_ROW_COUNT})) "
+        f"WHERE preceding_bytes < {MAX_DELETE_BYTES}"
     )
-    return list(msgspec.json.decode(connection.execute(query, parameters).fetchone()[0]))
+    items = list(msgspec.json.decode(connection.execute(query, parameters).fetchone()[0]))
+    if None in items:
+        raise DamagedIndexError("an index entry differs from its row")
+    return items
 
 
 def delete_decided_rows(connection: sqlite3.Connection, segment_id: str, before_ms: float) -> int:
     """Delete one page of the rows that expire before `before_ms`, and return its row count."""
-    states = f"({RowState.DECIDED}, {RowState.ERASED})"
-    source = f"{_BY_EXPIRY} WHERE group_id = ? AND state IN {states} AND expires_at_ms < ?"
+    source = f"{_BY_EXPIRY} WHERE group_id = ? AND state IN {_DECIDED_STATES} AND expires_at_ms < ?"
     row_ids = _list_deletion_page(connection, "row_id", source, (segment_id, before_ms))
     _delete_rows(connection, row_ids)
     return len(row_ids)
@@ -330,34 +398,72 @@ def list_expired_keys(connection: sqlite3.Connection, times_ms: dict[str, int]) 
         f"json_each(?) AS times CROSS JOIN {_BY_EXPIRY} ON group_id = times.key "
         f"AND state = {RowState.DECIDED} AND expires_at_ms <= times.value"
     )
-    items = _list_deletion_page(connection, "json_array(group_id, registers.key)", source, [_encode_json(times_ms)])
+    items = _list_deletion_page(connection, f"json_array(group_id, {_KEY_TEXT})", source, [_encode_json(times_ms)])
     return [(get_group_id(segment_id), key) for segment_id, key in items]
 
 
 def list_deleted_keys(connection: sqlite3.Connection, group_id: str, min_expiry_ms: int = 0) -> list[str]:
     """Return the keys of the tombstones whose header has the `erasure_reason` of a DELETE."""
     condition = f"group_id = ? AND state = {RowState.ERASED} AND expires_at_ms >= ? AND instr(header, ?)"
-    query = f"SELECT key FROM {_BY_KEY} WHERE {condition}"
     parameters = _read_segment_id(connection, group_id), min_expiry_ms, msgspec.msgpack.encode("deleted")
-    return [key for (key,) in connection.execute(query, parameters)]
+    return [key for _, key in _list_confirmed_entries(connection, (_BY_KEY, _BY_EXPIRY), condition, parameters)]
 
 
 def list_groups_with_rows(connection: sqlite3.Connection, states: Iterable[RowState]) -> set[str]:
-    query = (
-        f"SELECT json_group_array(group_id) FROM groups WHERE EXISTS (SELECT 1 FROM {_BY_EXPIRY} "
-        f"WHERE registers.group_id BETWEEN groups.group_id AND groups.group_id || '{SEGMENT_SEPARATOR}~' "
-        f"AND registers.state IN ({','.join(map(str, states))}))"
+    """A row counts if either of two structures has it."""
+    condition = (
+        f"group_id BETWEEN groups.group_id AND groups.group_id || '{SEGMENT_SEPARATOR}~' "
+        f"AND state IN ({','.join(map(str, states))})"
     )
+    sources = f"{_BY_EXPIRY} WHERE", "digests WHERE", f"{_UNDECIDED_ROWS} WHERE {_UNDECIDED} AND"
+    has_row = " OR ".join(f"EXISTS (SELECT 1 FROM {source} {condition})" for source in sources)
+    query = f"SELECT json_group_array(CAST(group_id AS TEXT)) FROM groups NOT INDEXED WHERE {has_row}"
     return set(msgspec.json.decode(connection.execute(query).fetchone()[0]))
 
 
-def read_digests(connection: sqlite3.Connection, group: GroupState) -> Digests:
-    query = (
-        "SELECT json_group_array(json_array(CAST(state AS INTEGER), CAST(bucket_ms AS INTEGER), "
-        "CAST(hash AS INTEGER))) FROM digests WHERE group_id = ? AND bucket_ms >= ?"
-    )
-    digests = connection.execute(query, (group.segment_id, group.view.horizon_ms)).fetchone()[0]
+def read_digests(connection: sqlite3.Connection, group: GroupState, *, must_cover_rows: bool = False) -> Digests:
+    """With `must_cover_rows`, raise unless they count each decided row. That reads the group's index entries."""
+    columns = "CAST(state AS INTEGER), CAST(bucket_ms AS INTEGER), CAST(hash AS INTEGER)"
+    difference = "0"
+    in_range = "group_id = :segment_id AND bucket_ms >= :horizon_ms"
+    if must_cover_rows:
+        count_rows = f"SELECT count(*) FROM {_BY_EXPIRY} WHERE group_id = :segment_id"
+        in_bucket = "state = digests.state AND expires_at_ms >= digests.bucket_ms"
+        in_bucket += " AND expires_at_ms < digests.bucket_ms + :bucket_ms"
+        difference = (
+            f"total(bucket_ms % :bucket_ms OR row_count IS NOT ({count_rows} AND {in_bucket}))"
+            f" OR total(row_count) != ({count_rows} AND state IN {_DECIDED_STATES} AND expires_at_ms >= :horizon_ms)"
+        )
+    query = f"SELECT json_group_array(json_array({columns})), {difference} FROM digests WHERE {in_range}"
+    parameters = {
+        "segment_id": group.segment_id,
+        "horizon_ms": group.view.horizon_ms,
+        "bucket_ms": group.view.bucket_ms,
+    }
+    digests, has_difference = connection.execute(query, parameters).fetchone()
+    if has_difference or "null" in digests:
+        raise DamagedIndexError(f"the digests of segment {group.segment_id} do not count its rows")
     return sorted(msgspec.json.decode(digests, type=Digests))
+
+
+def _verify_digest(connection: sqlite3.Connection, group: GroupState, state: int, bucket_ms: int, digest: int) -> int:
+    """Raise unless the bucket's index entries add up to `digest`. Return their count."""
+    query = (
+        f"SELECT json_group_array(json_array(state, expires_at_ms, key)) FROM {_BY_EXPIRY} "
+        "WHERE group_id = ? AND state = ? AND (expires_at_ms, key) > (?, '') AND expires_at_ms < ? "
+        "AND typeof(expires_at_ms) = 'integer' AND typeof(key) = 'text'"
+    )
+    parameters = group.segment_id, state, bucket_ms, bucket_ms + group.view.bucket_ms
+    entries = msgspec.json.decode(connection.execute(query, parameters).fetchone()[0])
+    if sum(_compute_row_hash(key, time_ms) for entry_state, time_ms, key in entries if entry_state == state) != digest:
+        raise DamagedIndexError(f"a digest of segment {group.segment_id} differs from its rows")
+    return len(entries)
+
+
+def verify_digests(connection: sqlite3.Connection, group: GroupState) -> int:
+    """Return the number of rows that they cover."""
+    digests = read_digests(connection, group, must_cover_rows=True)
+    return sum(_verify_digest(connection, group, *digest) for digest in digests)
 
 
 def list_summaries(
@@ -373,9 +479,11 @@ def list_summaries(
         "ORDER BY expires_at_ms, key LIMIT ?)"
     )
     summaries: list[tuple[int, int, str, int]] = []
-    for state, bucket_ms, _ in sorted(set(read_digests(connection, group)).difference(other_digests)):
+    for state, bucket_ms, digest in sorted(set(read_digests(connection, group)).difference(other_digests)):
         end_ms = bucket_ms + group.view.bucket_ms
         if (state, end_ms) > cursor[:2]:
+            if cursor <= (state, bucket_ms, ""):
+                _verify_digest(connection, group, state, bucket_ms, digest)
             start = max(cursor, (state, bucket_ms, ""))[1:]
             parameters = group.segment_id, state, *start, end_ms, SUMMARY_ROW_COUNT - len(summaries)
             summaries += _decode_summaries(connection.execute(query, parameters).fetchone()[0])
@@ -397,13 +505,14 @@ def find_outdated_rows(
 
 
 def repair_tables(connection: sqlite3.Connection, damaged_row_ids: Sequence[int]) -> None:
-    """Rebuild the indexes and digests, and delete the damaged rows. Raise if SQLite still finds damage.
+    """Rebuild the triggers, indexes and digests, and delete the damaged rows. Raise if SQLite still finds damage.
 
     SQLite refuses to change a row whose indexed columns differ from its index entries.
     """
-    connection.execute("REINDEX")
-    if (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
-        raise sqlite3.DatabaseError(problem)
+    connection.execute("DELETE FROM digests")
+    for statement in log_schema.list_corrections(connection):
+        connection.execute(statement)
+    index_checks.rebuild_indexes(connection)
     states = {state.view.group_id: state for state in _decode_groups(connection, "groups") if state}
     query = "SELECT group_id FROM json_each(?) CROSS JOIN registers ON row_id = value"
     group_ids = {get_group_id(str(row[0])) for row in connection.execute(query, (_encode_json(damaged_row_ids),))}
@@ -412,7 +521,6 @@ def repair_tables(connection: sqlite3.Connection, damaged_row_ids: Sequence[int]
     _delete_rows(connection, damaged_row_ids)
     connection.execute("DELETE FROM groups")
     write_groups(connection, states.values())
-    connection.execute("DELETE FROM digests")
     connection.execute(
         "INSERT INTO digests SELECT group_id, state, bucket_ms, "
         f"sum(CAST(hash AS INTEGER) & {ROW_HASH_MASK}), count(*) FROM registers "

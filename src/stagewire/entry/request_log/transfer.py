@@ -78,6 +78,8 @@ class RowTransfer:
     ) -> bool:
         """Return whether `peer` has the rows of this store's `incarnation`, and has performed `stage`."""
         context = self._context
+        if mode is not CopyMode.ALL and not await self._verify_digests(view.group_id):  # No vote follows this copy.
+            return False
         message = PullRows(context.views.get_timed_view(view.group_id), incarnation, mode, stage, must_verify)
         if message.view.view.view_id != view.view_id:
             return False
@@ -112,6 +114,16 @@ class RowTransfer:
     async def stage_rows(self, peer: Peer, stage: StageRows) -> bool:
         with suppress(QuorumError):
             await self._context.calls.call_store(peer, stage, Done)
+            return True
+        return False
+
+    async def _verify_digests(self, group_id: str) -> bool:
+        """A copy lists only the rows that they count."""
+        with suppress(DiskError):
+            await self._context.rows.run_transaction(
+                [group_id],
+                lambda each: tables.read_digests(each.connection, each.groups[group_id], must_cover_rows=True),
+            )
             return True
         return False
 

@@ -12,7 +12,7 @@ from stagewire.entry.records import Outcome, load_record
 from stagewire.entry.request_log import log_schema
 from stagewire.entry.request_log.batching import MAX_MESSAGE_BYTES
 from stagewire.entry.request_log.interface import StoreId, get_lifetime_s
-from stagewire.entry.request_log.tables import MAX_DELETE_BYTES, PAGE_BYTES
+from stagewire.entry.request_log.tables import MAX_DELETE_BYTES, PAGE_BYTES, DamagedRowError
 from stagewire.entry.request_log.views import compute_hash
 
 PAGE_ROW_COUNT = 128
@@ -130,6 +130,13 @@ def list_holders(connection: sqlite3.Connection) -> set[StoreId]:
     query = "SELECT * FROM requests WHERE change_number IN (SELECT max(change_number) FROM requests GROUP BY holders)"
     rows = (row for row in map(Row._make, connection.execute(query)) if row.decode_output())
     return {store_id for row in rows for store_id in row.holders.split(",")}
+
+
+def verify_rows(connection: sqlite3.Connection) -> None:
+    """The table may still lack the columns that format 2 added."""
+    for values in connection.execute("SELECT * FROM requests"):
+        if Row(*values, *[None] * (len(Row._fields) - len(values))).decode_output() is None:
+            raise DamagedRowError
 
 
 def has_rows(connection: sqlite3.Connection) -> bool:
