@@ -101,7 +101,6 @@ def test_lost_store_that_returns_during_the_last_drain_serves_no_deleted_request
         cluster.wait_until(lambda: not cluster.count_copies(), 15)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the last drain does not wait for a stopped store")
 def test_last_store_hands_over_a_tombstone_that_a_lost_store_needs():
     with EntryCluster().start() as cluster:
         (request_id,), (*drained, lost) = cluster.complete_requests(1), cluster.entries
@@ -112,8 +111,7 @@ def test_last_store_hands_over_a_tombstone_that_a_lost_store_needs():
             cluster.world.run_for(2)
         cluster.restart_entry(lost)
         cluster.wait_until(lambda: len(cluster.entries) == 1, 10)
-        with expect_symptom():
-            assert not cluster.count_copies()
+        assert not cluster.count_copies()
 
 
 def test_addresses_of_lost_stores_are_listed_while_their_ids_are_unavailable():
