@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 from stagewire.entry.request_log import damaged_files
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, SizeLimiter
 from stagewire.entry.request_log.marker import MarkerFile
+from stagewire.entry.request_log.read_errors import clear_read_error, get_read_error
 from stagewire.entry.request_log.wal import WriteAheadLog, check_wal_continuity
 from stagewire.errors import UsageError
 
@@ -39,7 +40,7 @@ class CorruptionError(DiskError):
 
 
 class ReadError(DiskError):
-    """`Disk.read_files` failed, so an earlier `CorruptionError` proves no damage."""
+    """A read failed, in a transaction or in `Disk.read_files`, so an earlier `CorruptionError` proves no damage."""
 
 
 class DirectoryInUseError(UsageError):
@@ -283,6 +284,7 @@ class SqliteDisk:
     def _run_group(self, group: list[Transaction], *, uses_reserve: bool = False) -> list[Any]:
         """Return each transaction's result or exception. One failure does not fail the rest of the group."""
         database = self._database
+        clear_read_error()
         try:
             if group[0].function is mark_reset:
                 self._replace_database()
@@ -297,6 +299,8 @@ class SqliteDisk:
                 database.size_limiter.update_limits()
             return _commit_group(database, group)
         except Exception as error:
+            if (reason := get_read_error()) and (_may_be_damaged(error) or isinstance(error, CorruptionError)):
+                error = ReadError(f"cannot read {self._path}: {reason}")
             if database is None:
                 message = f"{self._path} is not a valid database: {error}"
                 return [CorruptionError(message) if _may_be_damaged(error) else convert_error(error) for _ in group]

@@ -10,7 +10,9 @@ from stagewire.entry.request_log import tables
 from stagewire.entry.request_log.disk import Disk, DiskError
 from stagewire.entry.request_log.ids import GROUP_ID_LENGTH
 from stagewire.entry.request_log.index_checks import MAX_ROW_ID
+from stagewire.entry.request_log.read_errors import clear_read_error, get_read_error
 
+READ_ATTEMPT_COUNT = 16  # For one row, while its reads fail.
 SKIP_DIVISOR = 16  # Behind a damaged range of row ids, at most this fraction of its length is skipped too.
 
 _Values = tuple[Any, ...]  # A row id, and then the table's columns.
@@ -43,10 +45,7 @@ def _read_page(connection: sqlite3.Connection, table: str, after_id: int) -> tup
     page: list[_Values] = []
     byte_count = skipped_count = 0
     while len(page) < tables.PAGE_ROW_COUNT and byte_count < tables.PAGE_BYTES:
-        try:
-            values = connection.execute(query, (after_id,)).fetchone()
-        except sqlite3.DatabaseError:
-            values = ()
+        values = _read_row(connection, query, after_id)
         if values and values[0] > after_id:
             page.append(values)
             byte_count += sum(len(value) for value in values if isinstance(value, bytes))
@@ -57,6 +56,19 @@ def _read_page(connection: sqlite3.Connection, table: str, after_id: int) -> tup
         if values is None or after_id > MAX_ROW_ID:
             return page, None
     return page, after_id
+
+
+def _read_row(connection: sqlite3.Connection, query: str, after_id: int) -> _Values | None:
+    """Return None after the last row, and an empty tuple if the row is damaged or stays unreadable."""
+    for _ in range(READ_ATTEMPT_COUNT):
+        clear_read_error()
+        try:
+            values: _Values | None = connection.execute(query, (after_id,)).fetchone()
+            return values
+        except sqlite3.DatabaseError:
+            if not get_read_error():
+                break
+    return ()
 
 
 def _write_groups(connection: sqlite3.Connection, group_rows: Sequence[_Values]) -> set[str]:

@@ -95,7 +95,8 @@ class Store:
     async def _confirm_damage(self, operation: Callable[[], Awaitable[None]]) -> None:
         """Run `operation`. Raise `CorruptionError` only if it keeps failing although every byte can be read.
 
-        Damage fails every attempt. A read error also fails `read_files`, or has ended and lets an attempt succeed.
+        Damage fails every attempt. An attempt with a failed read raises `ReadError`. A read error that goes
+        undetected also fails `read_files`, or has ended and lets an attempt succeed.
         """
         for _ in range(DAMAGE_CONFIRMATION_COUNT):
             try:
@@ -289,7 +290,7 @@ class Store:
         self._may_have_dropped_pages = True
         if isinstance(error, tables.DamagedRowError | index_checks.DamagedIndexError):  # The bytes were read.
             self._record_damage(error)
-        elif isinstance(error, CorruptionError) and self.store_id and self._condition is _Condition.INTACT:
+        elif isinstance(error, CorruptionError | ReadError) and self.store_id and self._condition is _Condition.INTACT:
             self._condition = _Condition.SUSPECTED
             self.damage_detected.set()
         self.handle_status_change()
