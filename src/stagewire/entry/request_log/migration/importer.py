@@ -42,7 +42,7 @@ class Importer:
     def __init__(self, context: LogContext, locator: Locator, proposer: Proposer) -> None:
         self._context = context
         self._store, self._stores, self._roster = context.store, context.stores, context.old_roster
-        self._proposer = proposer
+        self._locator, self._proposer = locator, proposer
         self._old_stores = OldStores(context)
         self._chooser = GroupChooser(context, locator, self._old_stores)
         self._has_rows = False  # Or it cannot tell yet.
@@ -189,6 +189,9 @@ class Importer:
             await asyncio.sleep(POLL_INTERVAL_S)
         if merged is None:
             return (await self._proposer.read_register(group_id, key)).value
+        if group_id not in self._context.views.active_views:  # A closed group retires without a successor.
+            await self._locator.choose_group(get_shard(key))
+            group_id = self.get_group_id(key) or group_id
         value, record = self._create_value(group_id, merged), merged.content.record
         is_deletion = value.erasure_reason == "deleted"
 
