@@ -42,12 +42,16 @@ def test_lost_store_changes_only_its_own_seats():
 
 def test_closed_view_outranks_open_ones_and_continues_only_a_proven_history():
     first = create_first_view(0, 0, tuple(create_members("aa")), 3600)
-    second, distant = replace(first, view_id=1, epoch=1), replace(first, view_id=2, epoch=100)
+    second = replace(first, view_id=1, epoch=1, origin_ids=first.lineage_ids)
+    distant = replace(second, view_id=2, epoch=100)
     closed, sibling = (replace(second, view_id=each, epoch=2, clock_id=each, complete_epoch=1) for each in (3, 4))
     views = [first, second, distant, closed, sibling]
     assert all(lower.precedence < higher.precedence for lower, higher in pairwise(views))
     assert [closed.continues_history(each) for each in (first, second, distant)] == [True, False, False]
     assert distant.continues_history(first) and not sibling.continues_history(closed)
+    format_4_child = replace(first, view_id=5, epoch=1, parent_ids=(first.view_id,))
+    assert format_4_child.continues_history(first)
+    assert not any(each.continues_history(format_4_child) for each in (distant, replace(closed, complete_epoch=9)))
 
 
 def test_id_with_a_wrong_checksum_has_no_group():

@@ -100,7 +100,7 @@ class Acceptor:
     def store_rows(self, view: View, registers: Sequence[Register]) -> None:
         """Merge the decided rows that a store had in `view`, and keep the running bodies for the next view."""
         state = self.groups[group_id := view.group_id]
-        if state.view.clock_id != view.clock_id:  # Their expiry times may belong to another history.
+        if state.view.history_id != view.history_id:  # Their expiry times may belong to another history.
             return
         self.load_registers((group_id, register.key) for register in registers)
         for register in registers:
@@ -183,19 +183,28 @@ class Acceptor:
             state.installed_id, state.installed_epoch = old.installed_id, old.installed_epoch
             state.has_lost_rows = old.has_lost_rows
             tables.delete_undecided_rows(self.connection, state.segment_id, includes_live=False)
+            # This store's clock may have run while the members of `view`, which have these requests, were all off.
+            if old.get_time_s(store_id, store_time_s) > (time_s := store_time_s + offset_s):
+                tables.delete_early_expiries(self.connection, state.segment_id, int(1000 * time_s))
         elif old.segment_id in tables.list_segment_ids(self.connection, group_id):
             for row in tables.read_undecided_rows(self.connection, old.segment_id):
                 self.changes.append(RegisterChange(group_id, row.decode_register(), Register(row.key)))
             # The view has the accepted ones among these rows. An import would add the failed writes.
-            if 0 <= old.installed_epoch < view.complete_epoch and not (old.staged_offsets or old.has_copied_bodies):
+            shares_lineage = view.shares_lineage(old.view)
+            is_complete = shares_lineage and 0 <= old.installed_epoch < view.complete_epoch
+            if is_complete and not (old.staged_offsets or old.has_copied_bodies):
                 tables.delete_undecided_rows(self.connection, old.segment_id, includes_live=True)
-            self._leave_segments(state, [old.segment_id], old.get_time_s(store_id, store_time_s))
+            self._leave_segments(state, [old.segment_id], old.get_time_s(store_id, store_time_s), shares_lineage)
 
-    def _leave_segments(self, state: GroupState, segment_ids: Iterable[str], time_s: float) -> None:
+    def _leave_segments(
+        self, state: GroupState, segment_ids: Iterable[str], time_s: float, shares_lineage: bool = True
+    ) -> None:
         """Keep the segments for their import, and continue with another one. No row is rewritten."""
         state.segment_suffix = _format_segment_suffix(state.view)
         segment_ids = (each for each in segment_ids if each != state.segment_id)
-        state.old_segments += tuple(Segment(each, time_s, self._context.store_time_s) for each in segment_ids)
+        state.old_segments += tuple(
+            Segment(each, time_s, self._context.store_time_s, shares_lineage) for each in segment_ids
+        )
 
     def _install_staged_rows(self, state: GroupState, staged_id: int, is_complete: bool) -> None:
         """Unless the view `is_complete`, its voters may have lacked a row of this store, which is then imported."""
@@ -241,7 +250,7 @@ class Acceptor:
 
     def _merge_decided(self, group_id: str, key: str, value: Value) -> None:
         state, known = self.groups[group_id], self._registers[group_id, key]
-        if (timed_view := self._context.views[group_id]).view.clock_id == state.view.clock_id:
+        if (timed_view := self._context.views[group_id]).view.history_id == state.view.history_id:
             value = value.apply_expiry(timed_view.time_s)
         is_newer = True
         if known.is_decided and known.value:

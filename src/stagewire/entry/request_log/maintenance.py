@@ -124,7 +124,7 @@ class Maintenance:
             times_ms = {
                 state.segment_id: int(1000 * self._views.get_time_s(group_id))
                 for group_id, view in self._views.active_views.items()
-                if (state := self._rows.groups.get(group_id)) and state.view.clock_id == view.clock_id
+                if (state := self._rows.groups.get(group_id)) and state.view.history_id == view.history_id
             }
             keys = await self._store.run_transaction(partial(tables.list_expired_keys, times_ms=times_ms))
             if not keys or keys == previous_keys:  # A page that cannot be erased must not delay the other work.

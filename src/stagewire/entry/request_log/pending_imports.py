@@ -13,7 +13,7 @@ DISCOVERY_TIME_S = 2.0  # In which the members of a view that has lost learn of 
 
 class PendingImports:
     def __init__(self, clock: Clock, store: Store, views: ViewTable, rows: LocalRows, groups: GroupMonitor) -> None:
-        self.offered_segments: dict[str, int] = {}  # The clock id of the history that has each one's importable rows.
+        self.offered_segments: dict[str, tuple[int, int]] = {}  # The history that has each one's importable rows.
         self._clock, self._store, self._views, self._rows, self._groups = clock, store, views, rows, groups
         self._deadlines: dict[str, dict[NodeId | None, float]] = {}  # By group, and then by the announcing node.
         self._previous_views: dict[str, View] = {}
@@ -21,9 +21,9 @@ class PendingImports:
 
     def list_local_segments(self, group_id: str) -> list[Segment]:
         """Return this store's segments whose rows it has not yet offered to the group's present history."""
-        state, clock_id = self._rows.groups.get(group_id), self._views.views[group_id].clock_id
+        state, history_id = self._rows.groups.get(group_id), self._views.views[group_id].history_id
         segments = state.old_segments if state else ()
-        return [each for each in segments if self.offered_segments.get(each.segment_id) != clock_id]
+        return [each for each in segments if self.offered_segments.get(each.segment_id) != history_id]
 
     def has_local_rows(self, group_id: str) -> bool:
         """Return whether this store has rows to import, or may have some once it has saved the group's view."""

@@ -6,10 +6,12 @@ import itertools
 from contextlib import suppress
 from functools import partial
 
+import msgspec
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.request_log import tables
+from stagewire.entry.records import load_record
+from stagewire.entry.request_log import tables, view_change
 from stagewire.entry.request_log.acceptor import Acceptor
 from stagewire.entry.request_log.directory import wait_for_event
 from stagewire.entry.request_log.disk import DiskError
@@ -88,7 +90,7 @@ class SegmentImporter:
                     raise QuorumError
                 async with self._page_semaphore:
                     after_key = await self._import_page(view, segment, after_key)
-            self._pending_imports.offered_segments[segment.segment_id] = view.clock_id
+            self._pending_imports.offered_segments[segment.segment_id] = view.history_id
         if is_announced:
             self._announce_import(group_id, 0.0)
 
@@ -142,9 +144,12 @@ class SegmentImporter:
         if self._views.views[group_id].view_id != view.view_id:
             raise QuorumError
         value = self._translate_value(view, segment, register.value, register.is_decided)
-        if known is None and value.erasure_reason != "deleted" and _may_be_dropped(view, segment, register):
+        may_be_dropped = (
+            known is None and value.erasure_reason != "deleted" and _may_be_dropped(view, segment, register)
+        )
+        if may_be_dropped and (segment.shares_lineage or not self._is_recent(register)):
             # Intact disks that had a later request also had this one, so the group has erased it.
-            is_erased = value.created_at_ms < view.complete_until_ms
+            is_erased = value.created_at_ms < view.complete_until_ms and segment.shares_lineage
             return _Verdict.OBSOLETE if is_erased else self._withhold_row(segment, register)
         if not view.members:
             self._view_changer.reopen_group(view)
@@ -168,6 +173,18 @@ class SegmentImporter:
             known = replace(value, nonce=max(value.nonce, known.nonce), expires_at_ms=expires_at_ms)  # It outranks it.
         await self._proposer.write_decided_value(view, key, known)  # A read does not wait for these copies.
         return _Verdict.HELD
+
+    def _is_recent(self, register: Register) -> bool:
+        """Return whether the request is younger than any dropped tombstone, by the wall clock.
+
+        After a rollback to format 4, the two group clocks differ by the duration of the first upgrade.
+        """
+        if register.value and register.value.body:
+            with suppress(msgspec.DecodeError):
+                record = load_record(register.value.decode_request("", "").content.record)
+                age_s = self._context.clock.get_unix_time() - record.created_at
+                return 0 <= age_s < self._context.retention_s + view_change.TOMBSTONE_MARGIN_S
+        return False
 
     def _translate_value(self, view: View, segment: Segment, value: Value, is_decided: bool) -> Value:
         """An answer keeps its remaining retention, which starts only once its outcome is decided."""

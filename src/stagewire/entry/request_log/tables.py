@@ -58,6 +58,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     segment_id: str
     time_s: float  # The time of their history when the store left it.
     store_time_s: float  # At that moment.
+    shares_lineage: bool = True  # See `View.shares_lineage`.
 
 
 class GroupState(msgspec.Struct, array_like=True):
@@ -383,6 +384,14 @@ def delete_decided_rows(connection: sqlite3.Connection, segment_id: str, before_
     row_ids = _list_deletion_page(connection, "row_id", source, (segment_id, before_ms))
     _delete_rows(connection, row_ids)
     return len(row_ids)
+
+
+def delete_early_expiries(connection: sqlite3.Connection, segment_id: str, time_ms: int) -> None:
+    """Delete the tombstones with the `erasure_reason` of an expiry that is later than `time_ms`."""
+    source = f"{_BY_EXPIRY} WHERE group_id = ? AND state = {RowState.ERASED} AND expires_at_ms > ? AND instr(header, ?)"
+    parameters = segment_id, time_ms, msgspec.msgpack.encode("expired")
+    while row_ids := _list_deletion_page(connection, "row_id", source, parameters):
+        _delete_rows(connection, row_ids)
 
 
 def delete_key_rows(connection: sqlite3.Connection, segment_id: str, keys: Sequence[str]) -> int:

@@ -347,6 +347,7 @@ class ViewChanger:
             members=members,
             epoch=view.epoch + 1,
             parent_ids=(view.view_id,),
+            origin_ids=view.lineage_ids,
             floor_s=floor_s,
             horizon_ms=horizon_ms,
             watermark_ms=max([view.watermark_ms, *(vote.watermark_ms for vote in votes.values())]),

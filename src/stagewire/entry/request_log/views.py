@@ -41,6 +41,17 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     complete_epoch: int = 0  # Its history has every write that an open view of a lower epoch acknowledged.
     watermark_ms: int = 0  # The latest creation time of a request whose tombstone its history has dropped.
     complete_until_ms: int = 0  # When it was first closed, unless its history has lost a majority of its disks.
+    origin_ids: tuple[int, ...] = ()  # The `lineage_ids` of its parent. Empty in a first view, and if format 4 made it.
+
+    @property
+    def lineage_ids(self) -> tuple[int, ...]:
+        """The last view in its history that format 4 made, or else the first view, and that view's known ancestors."""
+        return self.origin_ids or (self.view_id, *self.parent_ids)
+
+    @property
+    def history_id(self) -> tuple[int, int]:
+        """The views that share it form one chain, because proven majorities chose them, and so they share a clock."""
+        return self.clock_id, self.lineage_ids[0]
 
     @property
     def is_closed(self) -> bool:
@@ -66,15 +77,19 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
                 return member
         return None
 
-    def continues_history(self, earlier: "View") -> bool:
-        """Return whether this view is `earlier` or has its writes, given that `earlier` has no higher precedence.
+    def shares_lineage(self, earlier: "View") -> bool:
+        """Return whether format 4, which closed no view, cannot have separated this view from `earlier`."""
+        if earlier.origin_ids:
+            return earlier.origin_ids[0] == self.lineage_ids[0]
+        return earlier.view_id in self.lineage_ids
 
-        The views with one `clock_id` form one chain, because proven majorities chose them. Only format 4 broke that.
-        """
+    def continues_history(self, earlier: "View") -> bool:
+        """Return whether this view is `earlier` or has its writes, given that `earlier` has no higher precedence."""
+        if not self.shares_lineage(earlier):
+            return False
         if self.clock_id != earlier.clock_id:
             return not earlier.is_closed and earlier.epoch < self.complete_epoch
-        view_ids, distance = (self.view_id, *self.parent_ids), self.epoch - earlier.epoch
-        return not 0 <= distance < len(view_ids) or view_ids[distance] == earlier.view_id
+        return True
 
 
 class TimedView(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,0 +1,21 @@
+# A replaced member's clock expired answers while all members were off
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A crashed node was replaced, and booted while the other three were off. After their return, 35 of 60 answers
+were 404 at about half their retention.
+
+**Cause.** The store was a member of its outdated view, so its clock ran. It turned its rows into `expired` tombstones, and
+handed them to the members.
+
+**Fix.** A store that adopts a view that has its history, and for which it has not staged rows, deletes the `expired` tombstones that
+are later than that view's time. The members have those requests. It would not suffice that members ignore such tombstones: the
+store may become a member again, and would answer from its own.
+
+**Open.** If the group was closed already, and closes again before the store meets a member, no view proves the descent. The store
+then imports its rows, and an expiry wins. Letting the winner's clock decide would serve an answer again after a real fork had
+answered 404 for it, so that was not done. A proof needs each closing's parent in the view. The case has an `xfail`.
+
+**Test.** `test_clock_of_a_replaced_member_expires_no_answer_while_the_members_are_off`.
+
+**Cost.** One index query when a store that was a member adopts a view without staged rows.
