@@ -14,9 +14,12 @@ first evicts a user's five streams a moment after their connection broke, becaus
 time without a client and the key's count has neither flaw. For 10 s a request is spared, since a load balancer's restart disconnects
 more clients than the limit at once.
 
+A second tester showed that sparing a burst of 600 young requests ended every older one of other keys instead. All requests are now
+ranked, and only those of the excess that are old enough end.
+
 Silent heartbeats for unchanged requests were not built: with the bound, they would save under a tenth of a core.
 
-**Tests.** `tests/pipeline/test_detached_bound.py`. Three of its four fail without the fix; the fourth guards the 10 s.
+**Tests.** `tests/pipeline/test_detached_bound.py`.
 
 On real processes, one run each on four shared cores, in the 80 s after the kill:
 

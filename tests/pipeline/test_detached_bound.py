@@ -35,6 +35,18 @@ def test_flood_of_one_key_does_not_displace_the_request_of_another(cluster):
     assert abandoned_indexes and 0 not in abandoned_indexes
 
 
+def test_burst_of_one_key_that_is_still_spared_does_not_displace_the_request_of_another(cluster):
+    entry, clients = cluster.entries[0], close_streams(cluster, 1, principal="other")
+    burst = [cluster.submit_request(entry=entry, user=f"user-{index}") for index in range(NODE_LIMIT + 2)]
+    cluster.wait_until(lambda: all(client.is_accepted for client in burst))
+    cluster.world.run_for(2)
+    for client in burst:
+        client.disconnect()
+    cluster.world.run_for(1.5)
+    close_streams(cluster, 1)
+    assert list_abandoned(cluster, clients) == []
+
+
 @pytest.mark.parametrize(
     ("limit_name", "outage_s", "expected_count"),
     [("MAX_DETACHED_PER_NODE", 1.2, 0), ("MAX_DETACHED_PER_USER", 1.2, 0), ("MAX_DETACHED_PER_USER", 4, 1)],

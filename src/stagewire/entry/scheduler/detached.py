@@ -49,11 +49,12 @@ def _select_node_excess(streams: Iterable[Stream], now: float) -> list[Stream]:
     """A key's requests age in proportion to their number, so one key's flood does not displace another's requests."""
     detached = [stream for stream in streams if stream.is_detached and not stream.is_recently_orphaned(now)]
     key_counts = Counter(stream.record.principal for stream in detached)
-    return heapq.nlargest(
+    excess = heapq.nlargest(
         len(detached) + 1 - settings.MAX_DETACHED_PER_NODE,
-        _select_candidates(detached, now),
+        detached,
         key=lambda stream: (now - stream.detached_since) * key_counts[stream.record.principal] / stream.record.weight,
     )
+    return list(_select_candidates(excess, now))  # No other request ends instead of one that is spared.
 
 
 def _select_candidates(streams: Iterable[Stream], now: float) -> Iterator[Stream]:
