@@ -17,6 +17,10 @@ those that still copy moves the signal from node to node, and an operator who po
 same throughout, and is the one for which a rolling update waits. The proxy and the Python client treat it as healthy, because they would
 otherwise move its streams.
 
+A second tester cut off two of five nodes during a rolling replacement. The groups had no majority, so no repair was possible, every node
+passed, and the replacement went on. Now the members that saw that loss fail while the newest node is no member. The newest node itself
+keeps passing, because operators wait for it before they run `forget`, so a procedure must check every node.
+
 **Tests.** `tests/request_log/test_readiness.py`.
 
 **Cost.** A load balancer has one node fewer during a repair, and until it can end if the new member's disk is too small. A node that

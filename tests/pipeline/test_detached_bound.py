@@ -35,9 +35,10 @@ def test_flood_of_one_key_does_not_displace_the_request_of_another(cluster):
     assert abandoned_indexes and 0 not in abandoned_indexes
 
 
-def test_burst_of_one_key_that_is_still_spared_does_not_displace_the_request_of_another(cluster):
+def test_burst_of_one_key_that_is_still_spared_does_not_displace_the_request_of_another(cluster, monkeypatch):
+    monkeypatch.setattr(settings, "MAX_DETACHED_PER_NODE", 4)
     entry, clients = cluster.entries[0], close_streams(cluster, 1, principal="other")
-    burst = [cluster.submit_request(entry=entry, user=f"user-{index}") for index in range(NODE_LIMIT + 2)]
+    burst = [cluster.submit_request(entry=entry, user=f"user-{index}") for index in range(6)]
     cluster.wait_until(lambda: all(client.is_accepted for client in burst))
     cluster.world.run_for(2)
     for client in burst:

@@ -49,6 +49,20 @@ def test_exactly_one_node_fails_its_health_check_until_a_repair_has_ended(node_c
         cluster.wait_until(lambda: not any(entry.node.check_health() for entry in others), 1)
 
 
+def test_member_fails_its_health_check_while_its_group_cannot_add_a_replacement():
+    with EntryCluster().start() as cluster:
+        keys, (lost, cut_off, member) = cluster.complete_requests(3), cluster.entries
+        lost.process.kill()
+        cluster.isolate_machines(cut_off)
+        replacement = cluster.start_entry(host="replacement")
+        cluster.network.partition([cut_off.host], [replacement.host])
+        cluster.world.run_for(30)
+        assert [entry.node.check_health() for entry in (member, replacement)] == ["request_log_repairing", None]
+        cluster.network.heal()
+        cluster.wait_until(lambda: not any(entry.node.check_health() for entry in cluster.entries))
+        cluster.wait_until(lambda: set(cluster.count_copies([replacement])) == set(keys), 1)
+
+
 def test_loss_that_no_store_can_repair_takes_no_node_out_of_service():
     with EntryCluster().start() as cluster:
         cluster.complete_requests(3)

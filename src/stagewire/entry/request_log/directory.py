@@ -159,6 +159,10 @@ class StoreDirectory:
             return 0.0
         return self._clock.now() - self._failure_times.get(store_id, self._started_at)
 
+    def has_lost_store(self, store_id: StoreId) -> bool:
+        """Return whether the store has answered this process, and no longer does."""
+        return store_id in self._failure_times and self.get_peer(store_id) is None
+
     def is_reported_alive(self, member: Member) -> bool:
         """Return whether membership sees a process of `member` alive, as when only this node cannot reach it."""
         return any(

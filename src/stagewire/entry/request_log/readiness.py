@@ -35,12 +35,21 @@ class ReadinessMonitor:
         """Return whether a group is about to survive more losses, and this is the node that says so.
 
         It is the one that started last, on which all agree, so a load balancer keeps the others. That is also the
-        replacement for which a rolling update waits.
+        replacement for which a rolling update waits. While a group cannot even add that node, its members say so.
         """
-        if max(self._stores.list_writable_stores(), key=_get_start_order, default=None) is not self._stores.local_peer:
-            return False
+        newest = max(self._stores.list_writable_stores(), key=_get_start_order, default=None)
+        if newest is not self._stores.local_peer:
+            views = self._views.active_views.values()
+            return newest is not None and any(self._blocks_replacement(view, newest) for view in views)
         self._update_repair_state()
         return self._is_repairing
+
+    def _blocks_replacement(self, view: View, newest: Peer) -> bool:
+        """Return whether this member has seen `view` lose its majority, so that `newest` has none of its requests."""
+        if view.get_member(newest.store_id) or not view.get_member(self._stores.local_peer.store_id):
+            return False
+        has_seen_loss = any(self._stores.has_lost_store(each.store_id) for each in view.members)
+        return has_seen_loss and not self._groups.can_change_view(view)
 
     def _update_repair_state(self) -> None:
         """A store that is alive but late, as behind a saturated link, interrupts a repair and does not end it."""
