@@ -74,6 +74,7 @@ _MIGRATIONS = (
 )
 FORMAT_VERSION = len(_MIGRATIONS)
 FIRST_GROUP_VERSION = 4  # The requests of an earlier version must be imported.
+MIGRATION_BYTES_PER_ROW = 140  # Version 5's indexes, in the write-ahead log and in the database.
 TABLE_NAMES = ("metadata", "requests", "groups", "registers", "digests")
 
 
@@ -100,6 +101,11 @@ def migrate_schema(connection: sqlite3.Connection, version: int, metadata: dict[
             connection.execute(statement)
     connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     write_metadata(connection, metadata)
+
+
+def estimate_migration_bytes(connection: sqlite3.Connection) -> int:
+    row_count: int = connection.execute("SELECT count(*) FROM registers").fetchone()[0]
+    return row_count * MIGRATION_BYTES_PER_ROW
 
 
 @cache

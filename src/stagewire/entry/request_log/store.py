@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+import math
 import sqlite3
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -12,7 +13,7 @@ import msgspec
 
 from stagewire.entry.request_log import index_checks, integrity, log_schema, tables
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError, ReadError
-from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
+from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, MAX_RESERVE_BYTES
 from stagewire.entry.request_log.disk_timeout import CHECK_INTERVAL_S, DISK_TIMEOUT_S, DiskWatchdog
 from stagewire.entry.request_log.interface import StoreId
 from stagewire.entry.request_log.salvage import salvage_rows
@@ -108,9 +109,10 @@ class Store:
 
     async def _load_store(self) -> None:
         version = await self._run_unchecked(log_schema.read_version)
+        if version:
+            await self._run_unchecked(partial(log_schema.check_columns, version=version))
         if version < log_schema.FORMAT_VERSION:
             await self._migrate_schema(version)
-        await self._run_unchecked(log_schema.check_columns)
         self._initial_metadata = await self._run_unchecked(log_schema.read_metadata)
         self.has_old_data = "previous_version" in self._initial_metadata
         store_id = next(filter(None, [self.pop_metadata(key, str) for key in STORE_ID_KEYS]), None)
@@ -134,8 +136,17 @@ class Store:
             values["previous_version"] = version
         migrate = partial(log_schema.migrate_schema, version=version, metadata=_encode_values(values))
         await self.truncate_wal()
-        async with self.watchdog.limit_duration():
-            await self._disk.run_transaction(migrate, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
+        try:
+            async with self.watchdog.limit_duration():
+                await self._disk.run_transaction(migrate, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
+        except DiskError as error:
+            if version < log_schema.FIRST_GROUP_VERSION or "disk is full" not in str(error):
+                raise
+            byte_count = await self._run_unchecked(log_schema.estimate_migration_bytes) + MAX_RESERVE_BYTES
+            raise DiskError(
+                f"{error}; its upgrade from format version {version} needs {math.ceil(byte_count / 2**20)} MiB of free "
+                "space in the data directory. It is unchanged, so the previous release can still open it"
+            ) from error
 
     async def _reset_database(self) -> None:
         self.has_old_data, self.reset_time_s = False, self.get_time_s() if self.store_id else 0.0
