@@ -27,8 +27,8 @@ class UnreachableError(ClientError):
 class ClientClosedError(ClientError):
     """The client was closed before or during the call."""
 
-    def __init__(self) -> None:
-        super().__init__("the client is closed")
+    def __init__(self, message: str = "the client is closed") -> None:
+        super().__init__(message)
 
 
 class ProtocolError(ClientError):

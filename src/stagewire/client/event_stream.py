@@ -20,6 +20,7 @@ from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonito
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.events import EventOrder, EventParser, ServerEvent
+from stagewire.client.hedging import HEDGE_TIMEOUT_S, repeat_hedge, run_with_hedge
 from stagewire.client.liveness import ResponseTimeout, renew_timeout
 from stagewire.client.retry import RetrySchedule
 from stagewire.client.submission_retry import SubmissionRetry
@@ -80,6 +81,7 @@ class EventStream:
         self._submission = SubmissionRetry(resume_timeout_s, headers.get(IDEMPOTENCY_HEADER, ""))
         self._connection: _Connection | None = None
         self._resume_state = b""  # The longest of the earlier connections.
+        self._resume_items = b""
         self._hedge: asyncio.Task[_Connection | None] | None = None
         self._last_entry: Entry | None = None
         # The query of a GET may set the first index, as `starting_after` does.
@@ -155,6 +157,7 @@ class EventStream:
         entry, connection.has_chunks = connection.entry, True
         entry.record_chunk(self._start_hedge, is_first=not connection.has_events)
         events = self._order.accept_events(connection.parser.parse_chunk(chunk))
+        self._resume_items = self._resume_items or connection.parser.resume_items
         if events or chunk.startswith(b":"):
             self._retries.record_success()
         if events:
@@ -181,7 +184,7 @@ class EventStream:
         if digest := self.response_headers.get(DIGEST_HEADER):
             headers[DIGEST_HEADER] = digest
         if body is not None:
-            resume_state = self._get_resume_state()
+            resume_state = self._get_resume_state() + (self._resume_items and b"\n" + self._resume_items)
             if len(body) + len(resume_state) > MAX_BODY_BYTES:  # After a 413, the resume would need a majority.
                 resume_state = b""
             body, headers[RESUME_STATE_HEADER] = body + resume_state, str(len(resume_state))
@@ -191,14 +194,7 @@ class EventStream:
         total_timeout = ResponseTimeout(self._pool.monitor, 2 * CALL_TIMEOUT_S)
         try:
             async with total_timeout, timeout, contextlib.nullcontext() if body is None else renewal:
-                response = await self._pool.session.request(
-                    "GET" if body is None else "POST",
-                    entry.url + path,
-                    data=body,
-                    headers=headers,
-                    middlewares=[self._submission.observe_request],
-                    trace_request_ctx={"handle_sending": self._submission.record_sending},
-                )
+                response = await self._send_request(entry.url + path, body, headers)
         finally:
             self._submission.has_timed_out |= timeout.has_expired or total_timeout.has_expired
         self._pool.stream_responses.add(response)
@@ -217,6 +213,34 @@ class EventStream:
             self.discard_body()
             return await self._open_connection(entry)
         return _Connection(entry, response, ConnectionRecord(entry.url, time.time()), self._pool.monitor)
+
+    async def _send_request(self, url: str, body: bytes | None, headers: Mapping[str, str]) -> aiohttp.ClientResponse:
+        """With a single URL, the monitor detects no frozen node, so a POST without a response is hedged."""
+        send = functools.partial(
+            self._pool.session.request,
+            "GET" if body is None else "POST",
+            url,
+            data=body,
+            headers=headers,
+            trace_request_ctx={"handle_sending": self._submission.record_sending},
+        )
+
+        async def send_hedge() -> aiohttp.ClientResponse | None:
+            if (response := await send()).status == 200:
+                return response
+            response.close()
+            return None
+
+        call = send(middlewares=[self._submission.observe_request])
+        if body is None or len(self._pool.entries) > 1:
+            return await call
+        hedge, response = asyncio.create_task(repeat_hedge(send_hedge, HEDGE_TIMEOUT_S)), None
+        try:
+            response = await run_with_hedge(call, hedge)
+            return response
+        finally:
+            if hedge.done() and not hedge.cancelled() and hedge.result() is not response:
+                hedge.result().close()
 
     def _get_resume_state(self) -> bytes:
         return max(self._resume_state, self._connection.parser.get_resume_state() if self._connection else b"", key=len)

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from stagewire.api.sse import RESUME_STATE_PREFIX
+from stagewire.api.sse import RESUME_ITEMS_PREFIX, RESUME_STATE_PREFIX
 from stagewire.client.errors import ProtocolError
 
 MAX_EVENT_BYTES = 1 << 30  # A closing event of a response repeats all its logprobs, at up to 2 KB for each token.
@@ -31,6 +31,7 @@ class _SequencedData(msgspec.Struct):
 
 class EventParser:
     def __init__(self) -> None:
+        self.resume_items = b""  # The signed items that the prompt refers to. Only a submission's response has them.
         self._remainder = bytearray()
         self._state_pieces, self._state_signature = bytearray(), b""
 
@@ -53,6 +54,8 @@ class EventParser:
             if frame.startswith(RESUME_STATE_PREFIX):
                 piece, _, self._state_signature = frame.removeprefix(RESUME_STATE_PREFIX).partition(b" ")
                 self._state_pieces += piece
+            elif frame.startswith(RESUME_ITEMS_PREFIX):
+                self.resume_items = frame.removeprefix(RESUME_ITEMS_PREFIX)
             elif (event := _parse_frame(frame)).data:
                 events.append(event)
         return events

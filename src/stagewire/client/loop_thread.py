@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import os
 import threading
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -16,6 +17,7 @@ class LoopThread:
         self._loop = asyncio.new_event_loop()
         self._lock = threading.RLock()  # No call is scheduled after the one that stops the loop.
         self._is_closed = False
+        self._process_id = os.getpid()  # A forked process lacks the thread, and shares the loop's sockets.
         self._thread = threading.Thread(target=self._loop.run_forever, name="stagewire-client", daemon=True)
         self._thread.start()
 
@@ -25,6 +27,8 @@ class LoopThread:
         async def call_function() -> T:
             return await function()
 
+        if os.getpid() != self._process_id:
+            raise ClientClosedError("the client belongs to the parent process; create a Client after the fork")
         with self._lock:
             if self._is_closed:
                 raise ClientClosedError
@@ -47,6 +51,8 @@ class LoopThread:
             await asyncio.gather(*tasks, return_exceptions=True)
             await self._loop.shutdown_asyncgens()
 
+        if os.getpid() != self._process_id:
+            return
         with self._lock:
             if self._is_closed:
                 return

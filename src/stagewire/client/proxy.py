@@ -45,6 +45,7 @@ _ERROR_RENDERERS = {
     REQUEST_ID_PREFIXES["responses"]: render_response_error_frames,
     REQUEST_ID_PREFIXES["messages"]: render_message_error_frames,
 }
+_GENERATION_PATHS = ("/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages")
 _KEY_CHECK_INTERVAL_S = 5.0
 # A non-streaming request's body is kept until its answer. This fits 1,024 prompts of 32,768 tokens at 8 bytes a token.
 _BODY_BUDGET_BYTES = 256 * 2**20
@@ -222,7 +223,10 @@ def _is_streaming(request: web.Request, body: bytes) -> bool:
     if request.method == "DELETE":
         return False
     if request.method != "POST":
-        return request.path.endswith("/stream") or request.query.get("stream", "").lower() in ("true", "1")
+        has_flag = request.query.get("stream", "").lower() in ("true", "1")
+        return request.path.endswith("/stream") or (has_flag and request.path.startswith("/v1/responses/"))
+    if request.path not in _GENERATION_PATHS:  # A token count takes the body of a streaming request.
+        return False
     try:
         return bool(msgspec.json.decode(body.decode("utf-8-sig"), type=_StreamFlag, strict=False).stream)
     except (UnicodeError, msgspec.DecodeError, RecursionError):

@@ -8,7 +8,7 @@ from typing import TypeVar
 import aiohttp
 from multidict import CIMultiDict
 
-from stagewire.api.errors import IDEMPOTENCY_HEADER, MAY_EXIST_HEADER, MAY_EXIST_HEADERS, RefusalError
+from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER, MAY_EXIST_HEADER, MAY_EXIST_HEADERS, RefusalError
 from stagewire.client.entry_monitor import GATEWAY_STATUSES
 from stagewire.client.errors import StatusError, UnreachableError
 from stagewire.client.retry import RetrySchedule
@@ -42,7 +42,7 @@ class SubmissionRetry:
                 if isinstance(error, StatusError) and error.status == 429:
                     refusal = RefusalError(error.code or "overloaded", error.message, {}, may_exist=True)
                     raise StatusError(refusal.status, headers, refusal.render_body()) from None
-                if isinstance(error, UnreachableError) or error.is_retryable:
+                if isinstance(error, UnreachableError) or not _is_outcome(error):
                     error.headers = headers
             raise
 
@@ -85,15 +85,22 @@ class SubmissionRetry:
     @contextlib.contextmanager
     def detect_interruption(self) -> Iterator[None]:
         try:
-            yield
+            with self.detect_cancellation():
+                yield
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError):
-            raise
-        except asyncio.CancelledError:  # The pool cancels an attempt on a node that it suspects.
-            if self.may_run_silently() or self._has_live_node:
-                self._record_interruption()
             raise
         except Exception:
             self._record_interruption()
+            raise
+
+    @contextlib.contextmanager
+    def detect_cancellation(self) -> Iterator[None]:
+        """The pool cancels an attempt on a node that it suspects."""
+        try:
+            yield
+        except asyncio.CancelledError:
+            if self.may_run_silently() or self._has_live_node:
+                self._record_interruption()
             raise
 
     def record_liveness(self) -> None:
@@ -104,6 +111,11 @@ class SubmissionRetry:
         self.is_interrupted = True
         if self._has_live_node:
             self._retries.record_success()
+
+
+def _is_outcome(error: StatusError) -> bool:
+    """Return whether `error` reports that the request has failed or has been erased."""
+    return ERASED_HEADER in error.headers or (error.status >= 500 and not error.is_retryable)
 
 
 async def _is_gateway_error(response: aiohttp.ClientResponse) -> bool:

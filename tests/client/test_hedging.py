@@ -1,0 +1,76 @@
+"""A request keeps its connection while it is sent again, and uses the first success."""
+
+import asyncio
+
+import pytest
+
+from stagewire.client import AsyncClient, StatusError, event_stream, http_call, liveness
+from stagewire.client.entry_monitor import Health
+from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
+from tests.support.transport import wait_until
+
+
+async def start_call(client, entries, body=b"{}"):
+    """Return the task of a prompt that the first entry node has received."""
+    for entry in client._get_pool().entries[1:]:
+        entry.health = Health.UNHEALTHY
+    call = asyncio.create_task(asyncio.wait_for(client.send_request("POST", "/v1/completions", body), 20))
+    await wait_until(lambda: entries.requests)
+    return call
+
+
+async def test_stalled_node_answers_after_another_has_refused_the_api_key():
+    async with serve_scripts(["freeze", b"answer"], 401) as entries, AsyncClient(entries.urls) as client:
+        call = await start_call(client, entries)
+        await wait_until(lambda: len(entries.requests) == 2)
+        await asyncio.wait([call], timeout=0.1)
+        entries.is_released.set()
+        assert (await call).body == b"answer"
+
+
+async def test_refused_api_key_does_not_rule_out_an_earlier_attempt():
+    async with serve_scripts(["reset"], 401) as entries, AsyncClient(entries.urls) as client:
+        with pytest.raises(StatusError, match="401") as caught:
+            await (await start_call(client, entries))
+    assert caught.value.headers["X-Request-May-Exist"] == "true"
+    assert caught.value.headers["Idempotency-Key"] == entries.requests[0].headers["Idempotency-Key"]
+
+
+async def test_connection_to_a_stalled_node_closes_once_another_runs_the_prompt(monkeypatch):
+    monkeypatch.setattr(liveness, "LIVENESS_INTERVAL_S", 0.05)
+    async with serve_scripts(["freeze"], ["wait", b"answer"]) as entries, AsyncClient(entries.urls) as client:
+        call = await start_call(client, entries)
+        await wait_until(lambda: entries.requests[0].transport is None)
+        entries.is_released.set()
+        assert (await call).body == b"answer"
+
+
+async def test_unstored_answer_is_fetched_past_a_frozen_node_behind_a_load_balancer(monkeypatch):
+    monkeypatch.setattr(http_call, "UNSTORED_HEDGE_INTERVAL_S", 0.05)
+    async with (
+        serve_scripts(["hang"], 401, ["reset"], [b"answer"], entry_count=1) as entries,
+        AsyncClient(entries.urls) as client,
+    ):
+        assert (await (await start_call(client, entries, b'{"store": false}'))).body == b"answer"
+    assert len({request.headers["Idempotency-Key"] for request in entries.requests}) == 1
+
+
+async def test_stored_prompt_is_not_hedged(monkeypatch):
+    monkeypatch.setattr(http_call, "UNSTORED_HEDGE_INTERVAL_S", 0.01)
+    async with serve_scripts(["wait", b"answer"], entry_count=1) as entries, AsyncClient(entries.urls) as client:
+        call = await start_call(client, entries)
+        await asyncio.wait([call], timeout=0.1)
+        entries.is_released.set()
+        assert (await call).body == b"answer" and len(entries.requests) == 1
+
+
+@pytest.mark.parametrize("first_scripts", [[], [[*ALL_FRAMES[:3], "reset"]]])
+async def test_stream_passes_a_frozen_node_behind_a_load_balancer(monkeypatch, first_scripts):
+    monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.1)
+    async with (
+        serve_scripts(*first_scripts, ["hang"], 503, entry_count=1) as entries,
+        AsyncClient(entries.urls) as client,
+        asyncio.timeout(20),
+        client.stream_completion("prompt") as stream,
+    ):
+        assert await stream.read_text() == "".join(TEXTS)
