@@ -126,6 +126,9 @@ class ScriptedService:
     async def has_request(self, key):
         return get_request_id(key) in self.states
 
+    def find_local_acceptance(self, key):
+        return None
+
     async def find_request(self, request_id, principal):
         request_id = get_request_id(request_id)
         if request_id in self.erased_ids:

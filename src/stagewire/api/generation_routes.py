@@ -22,10 +22,11 @@ from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
 from stagewire.api.cache_generations import CacheGenerations
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import BEST_EFFORT_HEADER, MAY_EXIST_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.field_types import InputItem
 from stagewire.api.fields import RequestFields, may_have_schema
 from stagewire.api.formats.interface import OutputFormat, get_error, get_provisional_fields
 from stagewire.api.grammar_cache import GrammarCache
-from stagewire.api.item_references import resolve_references
+from stagewire.api.item_references import ReferencedItems, resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.message_fields import read_fields
 from stagewire.api.parsing import Endpoint, ParsedRequest, read_cache_fields
@@ -42,6 +43,7 @@ from stagewire.entry.errors import EntryError, OverloadedError, UnavailableError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.request_log.interface import get_lifetime_s
+from stagewire.entry.requests.key_search import Acceptance
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import ServedModel
 from stagewire.entry.tenancy.quotas import Quotas
@@ -73,6 +75,8 @@ class _Submission(NamedTuple):
     rebuild_record: RecordBuilder | None = None
     segments: PromptSegments | None = None  # If set, it has the request's namespace.
     client_tokens: ClientTokens | None = None  # From a resume's signed state.
+    items: Sequence[InputItem] = ()  # What the item references of `record` were replaced by.
+    acceptance: Acceptance | None = None  # Of a retry that continues from this node's record.
 
 
 class GenerationRoutes:
@@ -129,13 +133,15 @@ class GenerationRoutes:
             message = f"A key with `{BEST_EFFORT_HEADER}` may have two runs, so a resume requires `{DIGEST_HEADER}`."
             raise InvalidRequestError(DIGEST_HEADER, message)
         submission = await self._read_submission(request, endpoint, caller, is_resume)
-        request_id, is_streaming, is_background, record, rebuild_record, segments, tokens = submission
+        request_id, is_streaming, is_background, record, rebuild_record, segments, tokens, items, acceptance = (
+            submission
+        )
         if is_streaming:
             check_stream_framing(request)
         with self._quotas.attach_client(request_id, caller.owner):
             if record is None:
                 state = await self._resume_request(
-                    request, request_id, caller.owner, last_event_id, rebuild_record, tokens
+                    request, request_id, caller.owner, last_event_id, rebuild_record, tokens, acceptance
                 )
             else:
                 record = replace(record, is_key_best_effort=True) if is_best_effort else record
@@ -145,7 +151,7 @@ class GenerationRoutes:
         with self._quotas.attach_client(request_id, caller.owner):
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
             if is_streaming:
-                return await self._send_stream(request, state, last_event_id, timer)
+                return await self._send_stream(request, state, last_event_id, timer, items=items)
             if not is_background:
                 outcome = await wait_for_outcome(state, timer)
                 if outcome.status != "completed":
@@ -182,11 +188,15 @@ class GenerationRoutes:
                 is_retry = functools.partial(self._service.has_request, key)
                 await self._context.wait_for_stage_nodes(is_retry if idempotency_key else None)
                 try:
-                    segments = await self._open_segments(source)
-                    parsed, record = await self._parse_body(source, segments)
-                    return _Submission(key, parsed.is_streaming, parsed.presentation.background, record, None, segments)
-                except (ApiError, OverloadedError) as error:
-                    if isinstance(error, OverloadedError):
+                    segments, items = await self._open_segments(source), ReferencedItems()
+                    parsed, record = await self._parse_body(await self._resolve_references(source, items), segments)
+                    is_streaming, is_background = parsed.is_streaming, parsed.presentation.background
+                    resolved_items = items.resolved if is_streaming else ()
+                    return _Submission(key, is_streaming, is_background, record, None, segments, items=resolved_items)
+                except (ApiError, OverloadedError, UnavailableError) as error:
+                    if isinstance(error, UnavailableError) and (retry := await self._find_local_retry(source, error)):
+                        return retry
+                    if isinstance(error, EntryError):
                         error.may_exist = bool(idempotency_key)  # `has_request` is also false if a group is silent.
                     elif error.status == 503 and idempotency_key:
                         error.headers = {**error.headers, **MAY_EXIST_HEADERS}
@@ -204,9 +214,27 @@ class GenerationRoutes:
                 "bytes, or use GET /v1/requests/{id}/stream."
             )
             raise InvalidRequestError(DIGEST_HEADER, message, "digest_mismatch")
-        rebuild_record = functools.partial(self._rebuild_record, source, origin, digest)
+        items = ReferencedItems(fallbacks=self._resume_codec.decode_items(resume_state, origin.request_id, digest))
+        rebuild_record = functools.partial(self._rebuild_record, source, origin, digest, items)
         tokens = self._resume_codec.decode_state(resume_state, origin.request_id, digest)
         return _Submission(origin.request_id, is_streaming, is_background, None, rebuild_record, None, tokens)
+
+    async def _find_local_retry(self, source: _Source, error: UnavailableError) -> _Submission | None:
+        """`error` prevents a record of the body, but this node has one if it saw the request's acceptance.
+
+        The response to a background request is its status, which only a majority knows.
+        """
+        if not source.is_idempotent or (acceptance := self._service.find_local_acceptance(source.key)) is None:
+            return None
+        fields = await _run_for_body(source.body, functools.partial(RequestFields, source.body))
+        if fields.read_value("background", False):
+            return None
+        code, message, is_streaming = error.code, error.message, fields.read_value("stream", False)
+
+        async def refuse_rebuild() -> RequestRecord:
+            raise UnavailableError(code, message)
+
+        return _Submission(acceptance.request_id, is_streaming, False, None, refuse_rebuild, acceptance=acceptance)
 
     async def _open_segments(self, source: _Source) -> PromptSegments | None:
         """A large body gets its namespace before it is tokenized, because the cached tokens belong to that."""
@@ -222,7 +250,6 @@ class GenerationRoutes:
     async def _parse_body(
         self, source: _Source, segments: PromptSegments | None
     ) -> tuple[ParsedRequest, RequestRecord]:
-        source = await self._resolve_references(source)
         position_count, result = len(source.body) // _BYTES_PER_TOKEN, None
         while True:  # The chosen model may retire while its record waits for the parser or the compiler.
             models = self._context.rank_models(position_count)
@@ -230,7 +257,9 @@ class GenerationRoutes:
                 return result
             result = await self._create_record(source, models, None, segments)
 
-    async def _rebuild_record(self, source: _Source, origin: RequestOrigin, digest: str) -> RequestRecord:
+    async def _rebuild_record(
+        self, source: _Source, origin: RequestOrigin, digest: str, items: ReferencedItems
+    ) -> RequestRecord:
         """Return the record with `digest` that another node made of the same body."""
         is_large = len(source.body) > SMALL_BODY_BYTES
         segments = PromptSegments(self._context.segment_store, origin.cache_namespace) if is_large else None
@@ -238,7 +267,7 @@ class GenerationRoutes:
             with suppress(ApiError):
                 try:
                     _, record = await self._create_record(
-                        await self._resolve_references(source), [model], origin.created_at, segments
+                        await self._resolve_references(source, items), [model], origin.created_at, segments
                     )
                 except OverloadedError as error:
                     raise UnavailableError("schema_compiler_unavailable", error.message) from error
@@ -247,7 +276,7 @@ class GenerationRoutes:
         message = "no majority of the request's group answers, and this entry node makes another prompt of its body"
         raise UnavailableError("request_conflict", message)
 
-    async def _resolve_references(self, source: _Source) -> _Source:
+    async def _resolve_references(self, source: _Source, items: ReferencedItems) -> _Source:
         if source.endpoint != "responses":
             return source
         body = await resolve_references(
@@ -255,6 +284,7 @@ class GenerationRoutes:
             lambda response_id: _shield_call(self._service.find_request(response_id, source.caller.owner)),
             self._parser_executor,
             self._render_queue,
+            items,
         )
         return source._replace(body=body)
 
@@ -343,15 +373,21 @@ class GenerationRoutes:
         last_event_id: int | None,
         rebuild_record: RecordBuilder | None = None,
         client_tokens: ClientTokens | None = None,
+        acceptance: Acceptance | None = None,
     ) -> RequestState:
         digest, _ = self._digest_codec.decode_header(request.headers.get(DIGEST_HEADER))
+        if acceptance is not None:
+            digest = acceptance.digest or None
         try:
-            return await _shield_call(
+            state = await _shield_call(
                 self._quotas.resume_request(request_id, owner, last_event_id, digest, rebuild_record, client_tokens)
             )
         except UnavailableError as error:
             error.may_exist = True
             raise
+        if acceptance is not None:
+            state.recorded_on = state.recorded_on or list(acceptance.recorded_on)
+        return state
 
     async def _send_stream(
         self,
@@ -360,13 +396,15 @@ class GenerationRoutes:
         last_event_id: int | None,
         timer: RequestTimer,
         starting_after: int = -1,
+        items: Sequence[InputItem] = (),
     ) -> web.StreamResponse:
         output_format = create_format(state, last_event_id, starting_after)
         if last_event_id is not None:
             await self._render_queue.prepare_tokens(output_format, min(last_event_id + 1, len(state.texts)))
         signer = self._resume_codec.create_signer(request.headers, state)
         writer = SseWriter(request, state, output_format, last_event_id, timer, signer)
-        return await writer.send_response(self._flush_queue, self._digest_codec.encode_header(state))
+        items_frame = signer.render_items_frame(items) if signer else b""
+        return await writer.send_response(self._flush_queue, self._digest_codec.encode_header(state), items_frame)
 
     async def _parse_output(self, state: RequestState) -> OutputFormat:
         output_format = create_format(state)

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -14,17 +15,29 @@ from stagewire.api.formats.responses import find_response_id
 from stagewire.api.history import REFERENCE_REMEDY, create_reference_error
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format
-from stagewire.entry.errors import RequestNotFoundError
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.requests.request_state import RequestState
 
 MAX_REFERENCE_COUNT = 256
 _MAX_CONCURRENT_LOOKUPS = 16
 
 FindRequest = Callable[[str], Awaitable[RequestState]]  # Finds only the caller's requests.
+Items = dict[str | None, InputItem]  # By id.
+
+
+@dataclass
+class ReferencedItems:
+    resolved: list[InputItem] = field(default_factory=list)  # Set by `resolve_references`.
+    # From a resume's signed state. One is used only if its response cannot be read, so never if it is known as erased.
+    fallbacks: list[InputItem] = field(default_factory=list)
 
 
 async def resolve_references(
-    body: bytes, find_request: FindRequest, executor: Executor | None, render_queue: RenderQueue | None = None
+    body: bytes,
+    find_request: FindRequest,
+    executor: Executor | None,
+    render_queue: RenderQueue | None = None,
+    referenced_items: ReferencedItems | None = None,
 ) -> bytes:
     """Return `body` with the referenced items. Raises `ApiError`, or the `EntryError` of a lookup."""
     if b'"id"' not in body:  # A reference may omit its `type`.
@@ -35,20 +48,31 @@ async def resolve_references(
         return body
     references = {find_response_id(item_id): item_id for item_id in item_ids.values()}
     response_ids = sorted(filter(None, references))
-    items: dict[str | None, InputItem] = {}
-    render_queue = render_queue or RenderQueue()
+    items: Items = {}
+    render_queue, referenced_items = render_queue or RenderQueue(), referenced_items or ReferencedItems()
+
+    async def find_response(response_id: str) -> RequestState | None:
+        try:
+            return await _find_response(find_request, response_id, references[response_id])
+        except UnavailableError:
+            fallbacks = [item for item in referenced_items.fallbacks if find_response_id(item.id or "") == response_id]
+            if not fallbacks:
+                raise
+            items.update({item.id: item for item in fallbacks})
+            return None
+
     for start in range(0, len(response_ids), _MAX_CONCURRENT_LOOKUPS):
         batch = response_ids[start : start + _MAX_CONCURRENT_LOOKUPS]
-        states = await asyncio.gather(
-            *(_find_response(find_request, response_id, references[response_id]) for response_id in batch)
-        )
+        states = await asyncio.gather(*map(find_response, batch))
         for state in filter(None, states):
             output_format = create_format(state)
             await render_queue.prepare_tokens(output_format, len(state.texts))
             output = msgspec.convert(output_format.build_result()["output"], list[InputItem])
             items |= {item.id: item for item in output}
             await asyncio.sleep(0)  # `render_queue` does not yield for a short answer.
-    return await loop.run_in_executor(executor, _insert_items, fields, item_ids, items, len(body))
+    body = await loop.run_in_executor(executor, _insert_items, fields, item_ids, items, len(body))
+    referenced_items.resolved = [items[item_id] for item_id in dict.fromkeys(item_ids.values())]
+    return body
 
 
 def _read_references(body: bytes) -> tuple[RequestFields, dict[int, str]]:
@@ -73,9 +97,7 @@ async def _find_response(find_request: FindRequest, response_id: str, item_id: s
     return state
 
 
-def _insert_items(
-    fields: RequestFields, item_ids: dict[int, str], items: dict[str | None, InputItem], byte_count: int
-) -> bytes:
+def _insert_items(fields: RequestFields, item_ids: dict[int, str], items: Items, byte_count: int) -> bytes:
     for index, item_id in item_ids.items():
         if item_id not in items:
             reason = f"`input[{index}]` refers to {item_id[:64]!r}, which is unknown, unfinished, deleted or expired."

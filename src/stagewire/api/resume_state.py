@@ -4,15 +4,27 @@ A connection's frames are `:resume PIECE SIGNATURE`. The state is all of its pie
 piece lists tokens as `ID,` or `ID=HEX_LOGPROBS,`, after `@PIPELINE:EPOCH,` if those have changed. The signature covers
 all pieces so far, the request's id and its content digest, so a client can return only a prefix of that request's own
 output.
+
+A prompt with item references also gets one frame `:items JSON SIGNATURE`, whose data may follow the state after a
+newline. With it, a node can rebuild the prompt without a majority of the referenced responses' groups.
 """
 
 import functools
 import hashlib
 import hmac
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+
+import msgspec
 
 from stagewire.api.errors import InvalidRequestError
-from stagewire.api.sse import MAX_RESUME_STATE_BYTES, RESUME_STATE_HEADER, RESUME_STATE_PREFIX, parse_index
+from stagewire.api.field_types import InputItem
+from stagewire.api.sse import (
+    MAX_RESUME_STATE_BYTES,
+    RESUME_ITEMS_PREFIX,
+    RESUME_STATE_HEADER,
+    RESUME_STATE_PREFIX,
+    parse_index,
+)
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.token_range import ClientTokens
 from stagewire.transport.keys import ClusterKeys, derive_key
@@ -30,6 +42,14 @@ class ResumeStateSigner:
         self._signed_pipeline: int | None = None
         self._has_logprobs = state.record.sampling.top_logprobs is not None
         self._token_count = self._byte_count = 0
+
+    def render_items_frame(self, items: Sequence[InputItem]) -> bytes:
+        """Return nothing if `items` is empty or too large. Call it before `render_frame`."""
+        if not items or len(payload := msgspec.json.encode(items)) > MAX_RESUME_STATE_BYTES:
+            return b""
+        items_hash = self._hash.copy()
+        items_hash.update(RESUME_ITEMS_PREFIX + payload)
+        return b"%b%b %b\n\n" % (RESUME_ITEMS_PREFIX, payload, items_hash.hexdigest().encode())
 
     def render_frame(self, token_count: int) -> bytes:
         """Return the frame that extends the state to `token_count` tokens, or nothing once it is too large."""
@@ -62,13 +82,25 @@ class ResumeStateCodec:
 
     def decode_state(self, resume_state: bytes, request_id: str, digest: str) -> ClientTokens | None:
         """Return None unless an accepted key has signed it. The tokens are then generated again."""
-        pieces, _, signature = resume_state.partition(b" ")
-        for cluster_key in self._get_keys().accepted_keys if pieces else ():
-            state_hash = _create_hash(cluster_key, request_id, digest)
-            state_hash.update(pieces)
-            if hmac.compare_digest(signature, state_hash.hexdigest().encode()):
-                return _parse_tokens(pieces[:-1].decode().split(","), digest)
+        pieces, _, signature = resume_state.partition(b"\n")[0].partition(b" ")
+        if pieces and self._is_signed(pieces, signature, request_id, digest):
+            return _parse_tokens(pieces[:-1].decode().split(","), digest)
         return None
+
+    def decode_items(self, resume_state: bytes, request_id: str, digest: str) -> list[InputItem]:
+        """Return the referenced items, if an accepted key has signed them."""
+        payload, _, signature = resume_state.partition(b"\n")[2].rpartition(b" ")
+        if payload and self._is_signed(RESUME_ITEMS_PREFIX + payload, signature, request_id, digest):
+            return msgspec.json.decode(payload, type=list[InputItem])
+        return []
+
+    def _is_signed(self, data: bytes, signature: bytes, request_id: str, digest: str) -> bool:
+        for cluster_key in self._get_keys().accepted_keys:
+            state_hash = _create_hash(cluster_key, request_id, digest)
+            state_hash.update(data)
+            if hmac.compare_digest(signature, state_hash.hexdigest().encode()):
+                return True
+        return False
 
 
 def split_body(headers: Mapping[str, str], content: bytes) -> tuple[bytes, bytes]:

@@ -15,6 +15,7 @@ DIGEST_HEADER = "X-Request-Digest"
 # Its presence asks for the frames of resume_state.py. Its value is the length of the state at the end of the body.
 RESUME_STATE_HEADER = "X-Resume-State-Bytes"
 RESUME_STATE_PREFIX = b":resume "
+RESUME_ITEMS_PREFIX = b":items "
 MAX_RESUME_STATE_BYTES = 2**20  # Without the signature. That is 150,000 tokens without log probabilities.
 DONE_FRAME = b"data: [DONE]\n\n"
 KEEP_ALIVE_FRAME = b": keep-alive\n"  # A blank line would make the openai SDK decode an event with empty data.

@@ -75,7 +75,9 @@ class SseWriter:
         self._wakeup = asyncio.Event()
         self._written_at = monotonic()
 
-    async def send_response(self, flush_queue: FlushQueue, digest_header: str) -> web.StreamResponse:
+    async def send_response(
+        self, flush_queue: FlushQueue, digest_header: str, items_frame: bytes = b""
+    ) -> web.StreamResponse:
         headers = {**SSE_HEADERS, "X-Request-Id": self._state.record.request_id, DIGEST_HEADER: digest_header}
         response = web.StreamResponse(headers=headers)
         if self._is_chunked:
@@ -83,7 +85,7 @@ class SseWriter:
         else:
             response.force_close()
         await response.prepare(self._request)
-        self._write_frames(self._format.render_opening(), monotonic())
+        self._write_frames(items_frame + self._format.render_opening(), monotonic())
         schedule_flush = functools.partial(flush_queue.add_stream, self)
         self._state.subscribe(schedule_flush)
         try:

@@ -24,7 +24,7 @@ from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.requests.access import check_stored, open_request
 from stagewire.entry.requests.driver import Phase
 from stagewire.entry.requests.finish_reporter import FinishedRequest
-from stagewire.entry.requests.key_search import KeySearch, create_majority_error
+from stagewire.entry.requests.key_search import Acceptance, KeySearch, create_majority_error
 from stagewire.entry.requests.request_actor import RequestActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.resumer import Resume, Resumer
@@ -225,6 +225,10 @@ class EntryService:
     async def has_request(self, key: str) -> bool:
         """Return whether `submit_request` would resume an idempotent `key`."""
         return any(stored.status != "erased" for stored in (await self._table.look_up_key(key)).requests)
+
+    def find_local_acceptance(self, key: str) -> Acceptance | None:
+        """As `KeySearch.find_local_acceptance`."""
+        return self._key_search.find_local_acceptance(key)
 
     async def find_request(self, request_id: str, owner: str) -> RequestState:
         """Return a snapshot of the request, which never has a provisional outcome."""
