@@ -21,5 +21,8 @@ LangChain, LiteLLM, Pydantic AI, OpenAI's Agents SDK, three providers of the Ver
 
 **Test.** `tests/api/test_nested_fields.py`, which adds a field to every object of three bodies.
 
+**Caused by the fix.** Another tester (a model) found that a pretty printer's `[ ]` and `{ }` got 400, because the check
+compared bytes. It now allows whitespace (`test_empty_value_may_contain_whitespace`).
+
 **Cost.** Reading a history of 1, 100 and 2,000 calls takes 0.08, 2.6 and 54 ms, against 0.05, 1.5 and 33 ms, before
 tokenization. A client with a nested field of its own now gets 400.

@@ -15,6 +15,10 @@ peer is asked. A stage that has only some of its files verifies those before it 
 The twin: the error advises deleting the manifest, but the machine's own record kept the sampled checksums. They now
 count only while the manifest has the same digest.
 
+A tester (a model) saw that a manifest of release 0.5.0 lacks the field, so its original counted as a copy for good, and a
+damaged stage there asked no peer. Such an original is now hashed once. Trusting the old manifest was rejected, because
+0.5.0 could write sampled checksums into it (`test_original_with_a_manifest_of_release_0_5_is_hashed_once`).
+
 **Rejected.** Verifying all chunks of a copy when it is opened is simpler, and would serve the edited model. But then
 every node, entry nodes too, reads the whole model. Verifying the stage's tensors at each start undoes the weight cache.
 

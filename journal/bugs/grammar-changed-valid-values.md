@@ -7,9 +7,10 @@ formats. `test_value_is_valid_wherever_the_model_writes_markup` checks the conve
 ## With GLM, a bounded integer failed the request
 
 - **Cause:** llguidance computes the bytes that a grammar forces, and panics if a control token is forced while a lexeme is open.
-- **Fix:** Grammars have the option `no_forcing`. That also removes a twin: only one tokenization of a key or a literal was allowed.
-- **Cost:** A model that does not know a key may spell it in shorter tokens. SmolLM2-135M got 9 of 12 formats and 8 of 12 calls
-  right before and after, with 509 tokens instead of 500 (greedy, one run).
+- **Fix:** A grammar with GLM's tools has the option `no_forcing`.
+- **First attempt:** That option for every grammar. It [made answers worse](keys-in-fragments.md).
+- **Cost:** With GLM's tools, a model may spell a key in shorter tokens. The prompt has their keys, but not those of a
+  `response_format` beside them.
 
 ## `</think>` disappeared from strings
 
@@ -27,8 +28,8 @@ formats. `test_value_is_valid_wherever_the_model_writes_markup` checks the conve
   newline has the same effect in the middle of an object.
 - **First attempt:** Allowing line breaks in the JSON and after it. It passed, but JSON is promised to be one line, and
   `stop: "\n"` would have truncated it. Removing them again would have needed a parser for text completions.
-- **Fix:** A masked token with a line break gives its logit to the longest token that begins its first line. After the last
-  call, punctuation may follow within the closing token: SmolLM2 ended 5 of 12 named calls with `"}},` or `}},`.
+- **Fix:** A masked token with a line break gives its logit to the longest token that begins its first line,
+  [unless that line is blank](json-mode-empty-object.md). After the last call, punctuation may follow within the closing token: SmolLM2 ended 5 of 12 named calls with `"}},` or `}},`.
 - **Cost:** A pass over the vocabulary when the last stage loads.
 
 ## A tagged string that began with `[` became an array

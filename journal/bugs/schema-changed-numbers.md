@@ -14,6 +14,15 @@
 
 ## Still open
 
+- **3.333 under `multipleOf: 0.01` fails the request.** Release 0.5.0 gave 3.33, and an independent tester (a model) reported the
+  regression. The third decimal is streamed before any token shows whether an exponent follows.
+  - **Tried:** Deciding by the second choice at that digit: mask it if the model prefers an ending to `e`. On random numbers
+    that the models copied correctly from four prompts, that truncated all 60 plain numbers, as intended. But it also
+    cut 31 of 40 valid numbers with an exponent with SmolLM2-135M, and 8 of 19 with Granite 3.1 1B. No margin separates them: the
+    ending led by up to 5.2 and 3.1 logits before an exponent, and by as little as 2.9 and 1.7 before none.
+  - **Not tried:** Withholding the digits and removing them later, for [the earlier reasons](../schema-bugs.md#314159-became-31e18-under-multipleof-001).
+  - **Choice:** The fix stays. An error that names the cause is better than 1.23 for 123,400 with status 200. See
+    `test_excess_decimal_of_a_mantissa_is_truncated` (`xfail`).
 - **150 becomes 15, and 8 becomes 0.8.** The earlier attempts stand. Both prefixes begin valid numbers, and are streamed before a
   token shows the model's intent. The only other answer is an error, which failed 5 of 72 good answers. No new attempt was run.
 - **The valid `integer` `1.5e3` becomes 1.** The property test found it. Allowing the point would make 5.0 a float and 4.5 an

@@ -7,6 +7,9 @@
 - **Fix:** Such a schema gets 400, which names a required key without a value. A `pattern` that allows only the characters
   of a time decides whether it has seconds and an offset, so zod's local date-time gets no offset either. Any other `format`
   that contradicts its `pattern` is an unsupported keyword.
+- **Caused by the fix:** Another tester (a model) suspected that a `date-time` with `maxLength: 19` now got 400 without `strict`, and it
+  did. A `format` that contradicts the length or the `enum` beside it is unsupported too, so only the format is ignored
+  (`test_format_that_contradicts_another_keyword_is_unsupported`). Under `strict`, such an alternative of a union now gets 400.
 - **Twin:** If the keywords of a value were too expensive together, all were ignored, also a number's bounds and `enum`. Now
   they are added one by one.
 - **Rejected:** Letting every `pattern` replace its `format`: `format: "uri"` with `^https` would admit any text. Ignoring the

@@ -2,10 +2,13 @@
 
 import base64
 import copy
+import json
+from types import SimpleNamespace
 
 import pytest
 
 from stagewire.api.errors import ApiError
+from stagewire.api.parsing import parse_generation_request
 from tests.support.answers import answer_request, build_result, check_resumes
 
 tiny_models = pytest.importorskip("tests.support.tiny_models")
@@ -204,6 +207,18 @@ def test_strict_applies_beside_its_object(model, path):
     model.parse_request(**body)
     with pytest.raises(ApiError, match="uniqueItems"):
         model.parse_request(**add_fields(body, path, strict=True))
+
+
+@pytest.mark.parametrize("empty_value", ["[ ]", "{ }", "[\r\n\t]"])
+def test_empty_value_may_contain_whitespace(model, empty_value):
+    def parse_value(value):
+        body = json.dumps({"messages": [QUESTION | {"unknown": "VALUE"}]}).replace('"VALUE"', value)
+        backend = SimpleNamespace(model_id="tiny", max_context_tokens=4096)
+        return parse_generation_request(body.encode(), "chat", backend, model.tokenizer, model.config)
+
+    assert parse_value(empty_value).prompt_ids == parse_value("null").prompt_ids
+    with pytest.raises(ApiError, match="unknown"):
+        parse_value('" "')
 
 
 @pytest.mark.parametrize("text", ["Hello", "<think>", "<|im_end|>"])

@@ -1,5 +1,6 @@
 """Finds a field inside a request's objects that would be dropped. msgspec's own check would refuse null values too."""
 
+import re
 from collections.abc import Collection
 from typing import Any, ClassVar
 
@@ -8,7 +9,7 @@ import msgspec
 _MAX_NAME_CHARACTERS = 64
 # Cache hints, and the labels that clients keep when they send an answer back. No model reads them.
 _LABEL_FIELDS = frozenset(["cache_control", "prompt_cache_breakpoint", "provider_specific_fields", "id", "index"])
-_EMPTY_VALUES = tuple(map(msgspec.Raw, (b"null", b'""', b"[]", b"{}")))
+_EMPTY_VALUE = re.compile(rb'null|""|\[\s*\]|\{\s*\}')
 _Members = dict[str, msgspec.Raw]
 _OBJECT_DECODER = msgspec.json.Decoder(_Members)
 _LIST_DECODER = msgspec.json.Decoder(list[_Members])
@@ -60,7 +61,10 @@ def _find_in_object(value: RequestObject, members: _Members) -> str | None:
             if type(member) is not str and (path := find_dropped_field(member, raw_value)):
                 return f".{name}{path}"
         elif not (
-            name in _LABEL_FIELDS or name in value.ignored_fields or name == tag_name or raw_value in _EMPTY_VALUES
+            name in _LABEL_FIELDS
+            or name in value.ignored_fields
+            or name == tag_name
+            or _EMPTY_VALUE.fullmatch(memoryview(raw_value))
         ):
             return f".{name[:_MAX_NAME_CHARACTERS]}"
     return None

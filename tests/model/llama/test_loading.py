@@ -27,6 +27,8 @@ from huggingface_hub import constants  # noqa: E402
 from safetensors import numpy as safetensors_numpy  # noqa: E402
 
 from stagewire.model.llama import directory_manifest, file_digests, packed_weights, precompilation, stage_loader  # noqa: E402
+from stagewire.model.llama.model_source import open_model_files  # noqa: E402
+from stagewire.model.llama.records import read_record, write_record  # noqa: E402
 
 SIZE, STAGE_COUNT = 256, 3
 CONFIG = CONFIG_JSON | {
@@ -130,6 +132,20 @@ def test_copy_of_a_directory_hashes_no_weights_and_reads_only_the_stage(
     assert backend.fingerprint == fingerprint and sum(hashed_sizes) < 1000
     assert compute_output(load_stage(backend)) == expected_output
     assert LAYER_BYTES < sum(hashed_sizes) < LAYER_BYTES + 2 * (len(LAYER_SHAPES) + 3) * file_digests.CHUNK_BYTES
+
+
+def test_original_with_a_manifest_of_release_0_5_is_hashed_once(tmp_path, cache_directory, hashed_sizes):
+    fingerprint = open_backend(write_model(tmp_path)).fingerprint
+    local_paths = [path for path in (cache_directory / "manifests").iterdir() if not path.suffix]
+    for path in (tmp_path / "model.stagewire-manifest", *local_paths):
+        manifest = read_record(path, dict[str, dict[str, object]])
+        for checksums in manifest.values():
+            del checksums["is_hashed"]
+        write_record(path, manifest)
+    assert open_backend(tmp_path).fingerprint == fingerprint
+    hashed_sizes.clear()
+    assert open_model_files(str(tmp_path), None).sampled_files == {}
+    assert sum(hashed_sizes) < 1000
 
 
 def test_directory_keeps_the_fingerprint_of_release_0_4(tmp_path):

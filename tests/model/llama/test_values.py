@@ -172,8 +172,19 @@ def encode_piece(model, piece):
     return model.encoder.encode(piece, add_special_tokens=False).ids
 
 
+def is_last_token_forced(model, state):
+    """Return whether the mask allowed no other token."""
+    logits = np.zeros(model.encoder.get_vocab_size(), np.float32)
+    logits[state.token_ids[-1]] = -50
+    earlier_state = SamplingState(state.sampling, state.token_ids[:-1], state.prompt_count)
+    return model.sampler.sample_token(earlier_state, logits).token_id == state.token_ids[-1]
+
+
 def generate_value(model, fields, pieces, is_recovering=False):
-    """Return the last item, or the text so far once the mask excludes more of `pieces` than a line break."""
+    """Return the last item, or the text so far once the mask excludes more of `pieces` than a line break.
+
+    Where the grammar has only one text, it may force that text's ordinary tokens.
+    """
     request = model.parse_request(messages=MESSAGES, max_tokens=512, temperature=0, **fields)
     state = SamplingState(request.sampling, list(request.prompt_ids), len(request.prompt_ids))
     output = OutputText(model.tokenizer.create_detokenizer(), request.sampling)
@@ -187,10 +198,17 @@ def generate_value(model, fields, pieces, is_recovering=False):
         state.token_ids.append(token_id)
         output.append_token(token_id)
         if token_id != preferred_id:
-            line, line_break, _ = model.encoder.id_to_token(preferred_id).partition("\n")
-            if not (line_break and output.texts[-1] and line.startswith(output.texts[-1])):
+            decode_tokens = model.sampler._tokenizer.decode_str
+            token_text, preferred_text = decode_tokens([token_id]), decode_tokens([preferred_id])
+            line, line_break, _ = preferred_text.partition("\n")
+            if is_last_token_forced(model, state):
+                while len(preferred_text) < len(token_text) and pending_ids[1:]:
+                    preferred_text += decode_tokens([pending_ids.pop(0)])
+            else:
+                preferred_text = line if line_break else ""
+            if not (token_text and preferred_text.startswith(token_text)):
                 return "masked", "".join(output.texts[:-1])
-            rest = line.removeprefix(output.texts[-1])
+            rest = preferred_text.removeprefix(token_text)
             pending_ids[:0] = [token_id for character in rest for token_id in encode_piece(model, character)]
     positions = output.withheld_counts, output.omitted_indexes
     text = "".join(output.texts) + output.get_held_text()

@@ -75,6 +75,8 @@ def _select_checksums(
     )
     if local and not local.is_hashed and (shared is None or shared.digest != local.digest):
         local = None  # The manifest from which it was copied has been deleted or replaced.
+    if shared and shared.is_hashed is None and shared.inode == status.st_ino and not (local and local.is_hashed):
+        return None  # Hashing the original once keeps it from counting as a copy.
     for checksums in (local, shared):
         if checksums and (checksums.inode, checksums.ctime_ns) == (status.st_ino, status.st_ctime_ns):
             return checksums

@@ -31,7 +31,8 @@ class FileChecksums(msgspec.Struct, frozen=True):
     ctime_ns: int
     inode: int
     chunks: bytes  # The checksum of each `CHUNK_BYTES`.
-    is_hashed: bool = False  # Otherwise they may be those of another file, from which the file was copied.
+    # If False, they may be those of another file, from which the file was copied. Release 0.5.0 did not record it.
+    is_hashed: bool | None = None
 
 
 class FileDigests:

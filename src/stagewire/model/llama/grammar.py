@@ -61,7 +61,8 @@ class GrammarBuilder:
             for index, tool in enumerate(choice.tools):
                 symbols[f"arguments{index}"] = _compile_tool(compiler, tool, syntax)
             value_end_ids = [marker.token_id for marker in syntax.argument_markers[-1:]]  # It always ends a value.
-            header = format_header(token_id for token_id in self._markup_ids if token_id not in value_end_ids)
+            markup_ids = [token_id for token_id in self._markup_ids if token_id not in value_end_ids]
+            header = format_header(markup_ids, bool(value_end_ids and choice.tools))
             lines = [header, *answer_rules.list_rules(), *(": ".join(item) for item in symbols.items())]
             grammar = "\n".join([*lines, *rules.list_definitions(" ".join(symbols.values()))])
             check_grammar(self._tokenizer, grammar)

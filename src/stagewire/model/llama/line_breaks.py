@@ -16,6 +16,7 @@ class LineBreakTokens:
             (token_id, prefix_ids[0])
             for token_id in range(tokenizer.vocab_size)
             if (line := _FIRST_LINE.match(tokenizer.decode_bytes([token_id])))
+            and not line[0].isspace()
             and (text := line[0].decode(errors="ignore")).encode() == line[0]
             and (prefix_ids := tokenizer.greedy_tokenize(text))
         ]
@@ -25,6 +26,7 @@ class LineBreakTokens:
         """Give the logit of each masked token with a line break to the longest token that begins its first line.
 
         Otherwise a model that closes a string with such a token would get its second choice, which may extend it.
+        A blank first line is exempt: it closes nothing, and after a bare space a model seldom begins a key.
         """
         has_logits = np.maximum(self._token_ids, self._prefix_ids) < len(logits)
         token_ids, prefix_ids = self._token_ids[has_logits], self._prefix_ids[has_logits]

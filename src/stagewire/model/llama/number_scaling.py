@@ -29,7 +29,7 @@ def exclude_further_digits(
     """
     if is_allowed[preferred_id := int(logits.argmax())]:
         return
-    separator = get_token_bytes(tokenizer, preferred_id)[:1]
+    separator = get_token_bytes(tokenizer, preferred_id).lstrip(b" ")[:1]
     if separator not in _SEPARATOR_BYTES or not _is_in_number(tokenizer, state):
         return
     first_bytes = {index: get_token_bytes(tokenizer, index)[:1] for index in np.flatnonzero(is_allowed).tolist()}

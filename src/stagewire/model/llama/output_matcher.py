@@ -8,12 +8,14 @@ TRAILING_CHARACTERS = " \t\r\n;,)]}`"  # None of them extends a complete JSON va
 _MARKUP_COMMENT = "// markup tokens:"
 
 
-def format_header(markup_ids: Iterable[int]) -> str:
+def format_header(markup_ids: Iterable[int], has_control_after_value: bool) -> str:
     """Return the first lines of a grammar in which the control tokens `markup_ids` may stand for their text.
 
-    Without `no_forcing`, llguidance allows only one tokenization of a literal, and can panic before a control token.
+    llguidance forces the ordinary tokenization of a literal, without which a model spells an unknown key in fragments.
+    That can panic if a control token directly follows a value.
     """
-    return f'{_MARKUP_COMMENT} {" ".join(map(str, markup_ids))}\n%llguidance {{"no_forcing": true}}'
+    options = '\n%llguidance {"no_forcing": true}' * has_control_after_value
+    return f"{_MARKUP_COMMENT} {' '.join(map(str, markup_ids))}{options}"
 
 
 class OutputMatcher:

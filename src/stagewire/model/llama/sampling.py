@@ -121,8 +121,11 @@ class TokenSampler:
         """Logprobs describe `logits` before any parameter is applied."""
         sampling, token_index = state.sampling, _get_answer_index(state)
         model_logits = logits if sampling.top_logprobs is None else logits.copy()
+        is_allowed = None if mask is None else unpack_mask(mask, len(logits))
+        if is_allowed is not None and self._line_break_tokens is not None:
+            self._line_break_tokens.transfer_logits(logits, is_allowed)  # It must not overwrite a bias or a penalty.
         self._adjust_logits(state, logits)
-        if mask is not None and not self._apply_mask(state, logits, mask):
+        if is_allowed is not None and not self._apply_mask(state, logits, is_allowed):
             token_id = sampling.scaling_token_id
             assert token_id is not None
         else:
@@ -133,14 +136,12 @@ class TokenSampler:
             return Sample(token_id)
         return Sample(token_id, self._compute_logprobs(model_logits, token_id, sampling.top_logprobs))
 
-    def _apply_mask(self, state: SamplingState, logits: Logits, mask: bytes) -> bool:
+    def _apply_mask(self, state: SamplingState, logits: Logits, is_allowed: np.ndarray) -> bool:
         """Return False if the request must fail because the mask would scale a number."""
         tokenizer, sampling = self._tokenizer, state.sampling
-        assert tokenizer is not None and self._line_break_tokens is not None
-        is_allowed = unpack_mask(mask, len(logits))
+        assert tokenizer is not None
         if sampling.end_token_ids:
             is_allowed[list(sampling.end_token_ids)] = is_allowed[tokenizer.eos_token]
-        self._line_break_tokens.transfer_logits(logits, is_allowed)
         if sampling.scaling_token_id is not None and would_scale_number(tokenizer, state, logits, is_allowed):
             return False
         exclude_further_digits(tokenizer, state, logits, is_allowed)

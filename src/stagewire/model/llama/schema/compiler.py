@@ -43,6 +43,7 @@ class SchemaCompiler:
         self._document = SchemaDocument({}, True)
         self._branches: dict[int, tuple[JsonObject, list[Branch]]] = {}  # By the id of the schema, which it retains.
         self._symbols: dict[frozenset[Node], str | None] = {}
+        self._enum_texts: dict[Node, list[str]] = {}  # The strings of a node's own `enum` or `const`.
         self._recursive_symbols: set[str | None] = set()
         self._unchecked_choices: list[list[list[Branch]]] = []
         self._long_strings: dict[tuple[int, int | None], str] = {}  # The undefined rule for each pair of lengths.
@@ -136,6 +137,7 @@ class SchemaCompiler:
         for values in (node.enum, None if node.const is UNSET else [node.const]):
             if values is not None:
                 factors.append(self._expand_values(values))
+                self._enum_texts[node] = [item for item in values if isinstance(item, str)]
         node.enum = None  # The nodes of `_expand_values` enforce it.
         choices = [self._combine_branches(factors)]
         if node.one_of is not None:
@@ -231,7 +233,7 @@ class SchemaCompiler:
             define_pattern = functools.partial(self._define_pattern, strings, max_length=max_length)
             patterns = [] if node.pattern is None else self._try_keyword(define_pattern, node.pattern)
             if node.format is not None:
-                parts += self._try_keyword(functools.partial(self._define_format, strings, patterns), node.format)
+                parts += self._try_keyword(functools.partial(self._define_format, strings, patterns), node)
             parts += patterns
         plain_parts = parts[:plain_count] or [strings.define_length()]
         if len(parts) > plain_count or plain_count > 1:
@@ -241,9 +243,9 @@ class SchemaCompiler:
             return plain_parts[0]
         return self._long_strings.setdefault((min_length, max_length), self._rules.create_rule_name())
 
-    def _define_format(self, strings: StringTerminals, patterns: list[str], name: str) -> str:
+    def _define_format(self, strings: StringTerminals, patterns: list[str], node: Node) -> str:
         """`patterns` has the terminal of the `pattern` beside the format, if there is one."""
-        if name not in FORMAT_PATTERNS:
+        if (name := node.format) not in FORMAT_PATTERNS:
             raise UnsupportedKeywordError(f"the `format` {name!r} is not supported")
         expression = FORMAT_PATTERNS[name]
         if patterns and name in LOCAL_FORMAT_PATTERNS:
@@ -251,9 +253,18 @@ class SchemaCompiler:
             if self._rules.intersect_terminals([*patterns, other_texts]) is None:
                 expression = LOCAL_FORMAT_PATTERNS[name]
         terminal = strings.define_pattern(expression)
-        if patterns and self._rules.intersect_terminals([*patterns, terminal]) is None:
-            raise UnsupportedKeywordError(f"the `format` {name!r} contradicts the `pattern` beside it")
-        return f"{terminal} & {strings.define_length(0, MAX_HOSTNAME_LENGTH)}" if name == "hostname" else terminal
+        if name == "hostname":
+            terminal = f"{terminal} & {strings.define_length(0, MAX_HOSTNAME_LENGTH)}"
+        siblings = list(patterns)
+        if (max_length := _find_minimum([node.max_length])) is not None or node.min_length:
+            siblings.append(strings.define_length(node.min_length, max_length))
+        if texts := self._enum_texts.get(node):
+            siblings.append(strings.define_literals(texts))
+        if siblings and self._rules.intersect_terminals([*siblings, terminal]) is None:
+            raise UnsupportedKeywordError(
+                f"the `format` {name!r} contradicts the `pattern`, length or `enum` beside it"
+            )
+        return terminal
 
     def _define_pattern(self, strings: StringTerminals, pattern: str, max_length: int | None = None) -> str:
         """The check of a whole pattern follows one short text, which may not reach its expensive groups."""

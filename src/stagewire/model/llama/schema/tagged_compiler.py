@@ -76,11 +76,13 @@ class TaggedCompiler(SchemaCompiler):
         values: list[str] = []
         exclusions = scalar_patterns * (constraints is None)
         are_containers_text = is_checked and any(map(_allows_any_container_text, string_branches))
-        if not are_containers_text:
-            for name in (name for name in CONTAINER_OPENINGS if name in types):
+        for name in (name for name in CONTAINER_OPENINGS if name in types):
+            if not are_containers_text:
                 value, exclusion = self._compile_container(branches, name, strings, is_checked)
                 values += filter(None, [value])
                 exclusions += filter(None, [exclusion])
+            elif self._document.is_strict:  # The parser would ignore an unsupported keyword, so this must report it.
+                self._compile_container(branches, name, [], is_checked)
         for string in strings:
             text = self._rules.intersect_terminals([string, f"~/{'|'.join(exclusions)}/"]) if exclusions else string
             values += self._close_string(text, types, are_containers_text) if text else []
