@@ -12,3 +12,5 @@
 - **Rejected:** Deleting the transfer, with which the last string grows again.
 - **Test:** `test_masked_line_break_does_not_promote_a_bare_space`, `test_logit_bias_applies_to_the_prefix_of_a_masked_token`
 - **Cost:** None.
+- **Open:** Granite 3.1 1B answers 7 of 10 such prompts with `{  }`, as in release 0.5.0. Allowing only one space in an empty
+  object gave `{ }` for the same 7.
