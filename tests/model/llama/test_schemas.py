@@ -62,6 +62,8 @@ def create_wide_schema(count, is_required):
     ("schema", "allowed_texts", "refused_texts"),
     [
         (STRING, [r'"\u005a\u00fcrich"', r'"a:\/\/b"', r'"\uD83D\ude00"', '"\x7f"'], [r'"\ud83d"', r'"\x41"', '"\n"']),
+        ({"exclusiveMinimum": 0}, ["5e-324", "1e-323", "0.01e-200", "12e5"], ["1e-324", "1e-999", "0.01e-323"]),
+        ({"exclusiveMaximum": 0}, ["-5e-324", "-0.5"], ["-1e-400"]),
         ({"enum": [2]}, ["2", "2.0", "2.0e0"], ["2.1"]),
         ({"type": ["integer", "number"]}, ["2.0"], []),
         ({"maxLength": 1}, [r'"\ud83d\ude00"', r'"\/"'], [r'"\u0061b"']),

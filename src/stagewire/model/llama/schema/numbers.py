@@ -12,6 +12,7 @@ from stagewire.model.llama.schema.rules import RuleSet, UnsupportedKeywordError,
 MAX_DIGITS = 40  # Before the point, and after it. A 128-bit integer has 39.
 _MAX_EXPONENT = 999
 _MAX_MULTIPLE_EXPONENT = 307  # A client reads a larger number as infinity, which is no integer.
+_MIN_DOUBLE_EXPONENT = -324  # Of the smallest double, 5e-324, to which 3e-324 is rounded.
 _MAX_FACTOR_DIGITS = 8  # llguidance computes remainders in 32 bits.
 _MANTISSA_WORK = 3_000
 _MAX_MANTISSA_DIGITS = 17  # Of a multiple with an exponent. An encoder needs no more for a double.
@@ -58,7 +59,7 @@ class NumberTerminals:
         if bound > 0:
             alternatives = [f"{plus} {self._format_comparison(bound, True, is_exclusive)}"]
         else:
-            alternatives = [f"{plus} {_POSITIVE}"]
+            alternatives = [f"{plus} {self._format_nonzero() if is_exclusive and not bound else _POSITIVE}"]
             if bound or not is_exclusive:
                 alternatives.append(f'"-"? {_ZERO}')
             if bound:
@@ -156,6 +157,17 @@ class NumberTerminals:
                     break
                 if mantissas := define_digits(divisor, count, 0, 1, r"\."):
                     yield low, f'{mantissas} "0"*'
+
+    def _format_nonzero(self) -> str:
+        """Match the positive numbers that a client does not read as 0."""
+        lowest_exponents = {
+            "/[0.]*[1-9][0-9.]*/": _MIN_DOUBLE_EXPONENT + 1 + MAX_DIGITS,
+            "/[1-9][0-9.]*/": _MIN_DOUBLE_EXPONENT + 1,
+            "/[3-9][0-9.]*/": _MIN_DOUBLE_EXPONENT,
+        }
+        return join_alternatives(
+            f"{digits} {self._define_exponent(low, _MAX_EXPONENT)}?" for digits, low in lowest_exponents.items()
+        )
 
     def _format_literal(self, value: Decimal) -> str:
         if not value:
