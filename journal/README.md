@@ -1,6 +1,6 @@
 # Journal
 
-Each design decision has a file with its problem, the options, their numbers and what failed. Each subsystem's bugs share one file.
+Each design decision has a file with its problem, the options, their numbers and what failed. Each bug has a file in [bugs/](bugs), and those of releases before 0.5.0 share one for each subsystem.
 A file describes the code at the time it was written, so its paths and figures may be outdated. [docs/](../docs) describes the present.
 
 ## The whole system
@@ -73,6 +73,7 @@ A file describes the code at the time it was written, so its paths and figures m
 - [Priority classes](priority-classes.md)
 - [Keeping a request at its site](sites.md)
 - [When to move a stream](failover-policy.md). Superseded by [scheduler.md](scheduler.md).
+- [How many suspected requests run together](suspect-overlap.md)
 - [Replaying most streams at once](mass-replay.md)
 - [Bugs in admission, quotas and recovery](scheduler-bugs.md)
 
@@ -90,6 +91,11 @@ A file describes the code at the time it was written, so its paths and figures m
 
 - [Replicating the request log in groups with agreed views](request-log-groups.md)
 - [View changes under load](view-change-load.md)
+- [Merging two histories of a group](request-log-merge.md)
+- [Every place where the request log's protocol deletes a row](request-log-deletions.md)
+- [What a store deletes, and its proof](store-deletions.md)
+- [Indexes, digests and triggers have no checksum](request-log-derived-structures.md)
+- [What to do with a key that can be neither found nor excluded](unknown-idempotency-keys.md)
 - [A model of the request log's protocol](request-log-model.md)
 - [Importing formats 1 to 3, and backups](request-log-migration.md)
 - [Request log format 2: fsyncs, clocks, checksums and erasure](request-log-integrity.md). Its clocks and repairs are superseded by [request-log-groups.md](request-log-groups.md).
@@ -117,6 +123,7 @@ A file describes the code at the time it was written, so its paths and figures m
 - [The formats of calls, and what follows a result](tool-call-formats.md)
 - [The schema compiler](schema-compiler.md)
 - [Grammar work outside the forward pass](grammar-isolation.md)
+- [Caches of schemas and grammars](grammar-caches.md)
 - [Sampling](sampling.md)
 - [Bugs in prompts, tool calls and output text](output-bugs.md)
 - [Bugs in JSON schemas and grammars](schema-bugs.md)
@@ -131,6 +138,7 @@ A file describes the code at the time it was written, so its paths and figures m
 - [Mixtures of experts](mixtures-of-experts.md)
 - [Reading GGUF files and FP8 checkpoints](quantized-checkpoints.md)
 - [Loading a stage](weight-loading.md)
+- [The caches of a model's code, files and tokens](model-caches.md)
 - [Comparing with llama.cpp](llama-cpp-comparison.md)
 - [Bugs in model files and loading](model-bugs.md)
 
