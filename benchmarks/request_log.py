@@ -58,6 +58,7 @@ class ManualStream:
     status = "running"
     is_stopped = False
     pipeline = 0
+    uncached_count = 0
 
     def get_checkpoint(self):
         return Checkpoint(0, 1, 0.0, 0)
@@ -225,7 +226,8 @@ def create_decided_rows(request_count):
 
 
 async def store_rows(log, group_id, registers):
-    await log.context.rows.run_transaction([group_id], lambda each: each.store_rows(group_id, registers))
+    view = log.context.views.views[group_id]
+    await log.context.rows.run_transaction([group_id], lambda each: each.store_rows(view, registers))
 
 
 async def fill_log(log, request_count):
