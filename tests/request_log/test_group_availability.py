@@ -1,0 +1,128 @@
+"""Groups keep answering after partitions, disk faults, pauses and drains, or are reported as blocked."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.ids import SHARD_COUNT
+from tests.support.known_bugs import KnownBugError, expect_symptom
+from tests.support.request_log import LogCluster, generate_keys
+
+pytestmark = pytest.mark.extended
+
+
+def complete_requests(node, shard_count):
+    return [node.complete_request(next(generate_keys(shard))) for shard in range(shard_count)]
+
+
+async def check_readable(node, request):
+    try:
+        stored_request = await node.log.read_request(request.request_id)
+    except UnavailableError:
+        return False
+    assert stored_request.content == request.content
+    return True
+
+
+def count_unavailable_requests(cluster, node, requests, interval_s=0.0):
+    reads = []
+    for request in requests:
+        reads.append(node.process.spawn(check_readable(node, request)))
+        cluster.world.run_for(interval_s)
+    cluster.wait_until(lambda: all(read.done() for read in reads), 60)
+    return sum(not read.result() for read in reads)
+
+
+def reboot_node(cluster, node):
+    node.lose_power()
+    return cluster.restart_node(node)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a group of two grows to members that its creator lacks")
+def test_partial_partition_creates_a_bounded_number_of_groups():
+    with LogCluster().start(5) as cluster:
+        node, _, *others = cluster.nodes
+        complete_requests(node, 1)
+        cluster.network.partition([node.host], [other.host for other in others])
+        cluster.world.run_for(10)
+        for key in itertools.islice(generate_keys(0, "during"), 20):
+            with expect_symptom(UnavailableError):
+                node.complete_request(key)
+            cluster.world.run_for(3)
+        with expect_symptom():
+            assert len(node.log.context.views.active_views) <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="all views change at once, and overload one disk")
+def test_groups_answer_after_a_reboot_beside_a_slow_disk():
+    with LogCluster().start() as cluster:
+        slow, node, rebooted = cluster.nodes
+        requests = complete_requests(node, SHARD_COUNT)
+        slow.disk.transaction_time_s = 0.03
+        cluster.world.run_for(5)
+        assert count_unavailable_requests(cluster, node, requests, 0.1) == 0
+        reboot_node(cluster, rebooted)
+        cluster.world.run_for(60)
+        unavailable_count = count_unavailable_requests(cluster, node, requests, 0.1)
+        with expect_symptom():
+            assert unavailable_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a view of two needs the votes of both members")
+def test_five_nodes_survive_one_loss_during_a_partition():
+    with LogCluster().start(5) as cluster:
+        *_, survivor, lost = cluster.nodes
+        complete_requests(survivor, 1)
+        cluster.isolate_nodes(survivor, lost)
+        cluster.world.run_for(10)
+        request = survivor.create_request(next(generate_keys(0, "during")))
+        lost.lose_power()
+        cluster.network.heal()
+        cluster.start_node()
+        cluster.world.run_for(90)
+        with expect_symptom(UnavailableError, "forget"):
+            assert survivor.read_request(request).content == request.content
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a member that answers status calls counts as a voter")
+def test_group_whose_voter_cannot_write_answers_or_is_reported():
+    with LogCluster().start() as cluster:
+        node, failing, rebooted = cluster.nodes
+        requests = complete_requests(node, 4)
+        failing.disk.failing_fsync_count = 10**9
+        cluster.world.run_for(5)
+        reboot_node(cluster, rebooted)
+        cluster.world.run_for(70)
+        unavailable_count = count_unavailable_requests(cluster, node, requests)
+        blocked_count = len(node.log.list_blocked_groups())
+        with expect_symptom():
+            assert blocked_count == unavailable_count
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a store with staged rows does not count as needed")
+def test_drain_of_joining_nodes_blocks_no_group():
+    with LogCluster().start(2) as cluster:
+        node, slow = cluster.nodes
+        requests = complete_requests(node, 4)
+        slow.disk.fsync_latency_s = 0.4
+        joining = [cluster.start_node() for _ in range(5)]
+
+        def has_staged_rows(each):
+            return any(state.staged_offsets for state in each.log.context.rows.groups.values())
+
+        async def drain_node(each):
+            each.log.begin_drain()
+            while await each.log.describe_handover():
+                await asyncio.sleep(0.1)
+            cluster.world.call_later(0, each.process.kill)
+
+        cluster.wait_until(lambda: sum(map(has_staged_rows, joining)) >= 3)
+        for each in joining:
+            each.process.spawn(drain_node(each))
+        cluster.wait_until(lambda: cluster.nodes == [node, slow], 120)
+        cluster.world.run_for(70)
+        unavailable_count = count_unavailable_requests(cluster, node, requests)
+        with expect_symptom():
+            assert unavailable_count == 0
