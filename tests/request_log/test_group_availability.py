@@ -64,7 +64,7 @@ def test_groups_answer_after_a_reboot_beside_a_slow_disk():
         cluster.world.run_for(5)
         assert count_unavailable_requests(cluster, node, requests, 0.1) == 0
         reboot_node(cluster, rebooted)
-        recovery_deadline = cluster.world.now + 60
+        recovery_deadline = cluster.world.now + 30
         while cluster.world.now < recovery_deadline:  # Retried reads keep the slow disk's queue long.
             count_unavailable_requests(cluster, node, requests, 0.1)
         unavailable_count = count_unavailable_requests(cluster, node, requests, 0.1)
