@@ -55,7 +55,6 @@ def run_entry(arguments: list[str]) -> None:
             environment = await cleanup.enter_async_context(open_environment(options.listen, options.advertise, keys))
             disk = open_disk(options.data_dir)
             cleanup.push_async_callback(disk.close)
-            await cleanup.enter_async_context(serve_backups(disk, options.data_dir))
             settings = MembershipSettings(is_relay=not options.no_relay)
             node = EntryNode(
                 environment,
@@ -66,6 +65,8 @@ def run_entry(arguments: list[str]) -> None:
                 membership_settings=settings,
                 backend=backend,
             )
+            handle_damage = node.service.log.context.store.request_damage_check
+            await cleanup.enter_async_context(serve_backups(disk, options.data_dir, handle_damage))
             node.remember_seeds(options.data_dir)
             await start_node(node, options.metrics, cleanup, lambda: _reload_secrets(node, authenticator, certificate))
             context = _create_api_context(node, authenticator, options.config, options.data_dir)

@@ -5,7 +5,7 @@ import os
 import shutil
 import sqlite3
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
 
@@ -38,12 +38,20 @@ class BackupError(Exception):
 
 
 @asynccontextmanager
-async def serve_backups(disk: SqliteDisk, data_directory: Path) -> AsyncIterator[None]:
-    """A request is a path and a zero byte. The reply is an error message, or null, in JSON."""
+async def serve_backups(
+    disk: SqliteDisk, data_directory: Path, handle_damage: Callable[[], None] = lambda: None
+) -> AsyncIterator[None]:
+    """A request is a path and a zero byte. The reply is an error message, or null, in JSON.
+
+    An empty path reports that a copy was damaged, and gets no reply.
+    """
 
     async def answer_request(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError, asyncio.IncompleteReadError, asyncio.LimitOverrunError):
-            target_path = Path(os.fsdecode((await reader.readuntil(b"\0"))[:-1])).absolute()
+            if not (encoded_path := (await reader.readuntil(b"\0"))[:-1]):
+                handle_damage()
+                return
+            target_path = Path(os.fsdecode(encoded_path)).absolute()
             copy = asyncio.create_task(disk.copy_database(target_path))
             disconnection = asyncio.create_task(reader.read())
             try:
@@ -94,6 +102,8 @@ async def create_backup(data_directory: Path, destination: Path) -> int:
         partial_directory.rename(destination)
         sync_path(parent)
     except (OSError, sqlite3.Error, DiskError) as error:
+        if isinstance(error, CorruptionError):
+            await _report_damage(data_directory, source_status.st_uid)
         raise BackupError(f"cannot copy {data_directory} to {destination}: {error}") from error
     finally:
         shutil.rmtree(partial_directory, ignore_errors=True)
@@ -144,6 +154,15 @@ async def _request_copy(data_directory: Path, target_path: Path, user_id: int) -
         raise DiskError(message)
 
 
+async def _report_damage(data_directory: Path, user_id: int) -> None:
+    """A running node's own checks miss damage that affects no query, such as that of a page's free space."""
+    with suppress(OSError):
+        _, writer = await asyncio.open_unix_connection(_get_socket_path(data_directory, user_id))
+        writer.write(b"\0")
+        writer.close()
+        await writer.wait_closed()
+
+
 def _verify_copy(connection: sqlite3.Connection) -> None:
     try:
         integrity.verify_database(connection)
@@ -151,7 +170,7 @@ def _verify_copy(connection: sqlite3.Connection) -> None:
             old_rows.verify_rows(connection)
     except (CorruptionError, sqlite3.Error, UnicodeDecodeError) as error:
         if isinstance(convert_error(error), CorruptionError):
-            raise DiskError(f"the database is damaged: {error}") from error
+            raise CorruptionError(f"the database is damaged: {error}") from error
         raise
 
 

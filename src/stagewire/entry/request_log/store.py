@@ -294,6 +294,10 @@ class Store:
         async with self.watchdog.limit_duration():
             return await self._disk.run_transaction(function, durable=False, reserve_fraction=reserve_fraction)
 
+    def request_damage_check(self) -> None:
+        """Stop serving until SQLite has checked the whole file, and repair what it finds."""
+        self._handle_disk_error(CorruptionError("a backup has found damage"))
+
     def _handle_disk_error(self, error: DiskError) -> None:
         if self.is_writable:
             self._environment.log.write_event("request_log_write_failed", error=str(error))
