@@ -11,4 +11,4 @@
 - **Cost.** One more message to each member for a batch of outcomes.
 - **Remains.** Claims are in memory, so the loss of most entry nodes within a round trip still loses or repeats an event. The
   event and a row are two writes, so saving the claims would narrow that to one fsync, at two more fsyncs for a request,
-  and not close it. That was not built. A request that is deleted before the replacement is not reported.
+  and not close it. That was not built.

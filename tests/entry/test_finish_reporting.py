@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewire.entry.request_log.interface import ERASURE_DELAY_S
 from stagewire.entry.request_log.registers import RowState
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster, list_hosts
@@ -86,3 +87,21 @@ def test_request_is_counted_once_although_all_nodes_die_just_after_its_report():
         cluster.verify_request(restarted[1], "request")
         with expect_symptom():
             assert len(cluster.world.get_events("request_finished")) == 1
+
+
+def test_unstored_request_is_counted_although_its_node_is_silent_until_after_the_erasure():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        cluster.accept_request(entry, "request", is_stored=False)
+        assert cluster.world.run_until(lambda: not entry.node.service.list_active_states(), 5, interval_s=0)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.1), list_hosts(others), [entry.host], one_way=True)
+        cluster.world.run_for(0.05)
+        cluster.isolate_machines(entry)
+        entry.process.kill()
+        cluster.world.run_for(ERASURE_DELAY_S + 5)
+        assert not cluster.world.get_events("request_finished")
+        cluster.network.heal()
+        cluster.restart_entry(entry)
+        cluster.world.run_for(15)
+        [event] = cluster.world.get_events("request_finished")
+        assert event["completion_tokens"] == 30

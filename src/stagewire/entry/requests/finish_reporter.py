@@ -6,6 +6,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
+from msgspec.structs import replace
+
 from stagewire.actor import Actor, ActorAddress, Message
 from stagewire.entry.errors import ABANDONED, UnavailableError
 from stagewire.entry.records import Outcome, RequestRecord, load_record
@@ -13,11 +15,13 @@ from stagewire.entry.request_log.interface import StoredRequest
 from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.messages import Claim, ClaimBatch, ClosedClaims, GrantBatch
 from stagewire.entry.timeline_report import build_report
+from stagewire.model.interface import SamplingParams
 from stagewire.transport.interface import CloseReason, NodeId
 
 FINISH_ACTOR_ID = "finish-reports"
 MAX_GRANT_COUNT = 10_000  # Of each kind.
 CLAIM_INTERVAL_S = 1.0
+READ_DELAY_S = 2.0  # Then a member reads the request of a claim that is still open.
 CLAIM_TIMEOUT_S = 600.0  # Then a claimant gives up, and the members replace one that is silent.
 REPLACEMENT_DELAY_S = 3.0  # Between the members' claims for one ended process, plus `RequestContext.estimate_delay_s`.
 
@@ -46,6 +50,8 @@ class _OpenGrant:
     node_id: NodeId
     granted_at: float
     replace_at: float
+    read_at: float  # When to read `request`, because its row may be erased before `replace_at`.
+    request: FinishedRequest | None = None  # Without the client's content, which a DELETE must erase.
 
 
 class FinishReporter(Actor):
@@ -74,14 +80,14 @@ class FinishReporter(Actor):
         oldest_time = self._context.clock.now() - 2 * CLAIM_INTERVAL_S
         return any(report.created_at > oldest_time for report in self._pending_reports.values())
 
-    def handle_decision(self, stored: StoredRequest, replaced_id: int = 0) -> None:
-        """Call it after this node has completed the decision of `stored`. `replaced_id` is as in `Claim`."""
-        context, content = self._context, stored.content
-        assert content.outcome is not None
-        request = FinishedRequest(load_record(content.record), content.outcome, content.token_ids, content.timeline)
+    def handle_decision(self, stored: StoredRequest) -> None:
+        """Call it after this node has completed the decision of `stored`."""
+        self._claim_report(stored.request_id, _decode_request(stored))
+
+    def _claim_report(self, request_id: str, request: FinishedRequest, replaced_id: int = 0) -> None:
+        context, outcome = self._context, request.outcome
         claim_id = self.system.environment.random.getrandbits(63)
-        is_proposer = content.outcome.proposer_id == context.node_id
-        claim = Claim(stored.request_id, content.outcome.finished_at, is_proposer, claim_id, replaced_id)
+        claim = Claim(request_id, outcome.finished_at, outcome.proposer_id == context.node_id, claim_id, replaced_id)
         self._pending_reports[claim_id] = _PendingReport(request, claim, context.clock.now())
         if not self._unsent_claims:
             context.clock.call_soon(self._send_claims)
@@ -122,7 +128,7 @@ class FinishReporter(Actor):
         if granted_id := self._grants[not claim.is_proposer].get(key) or grants.get(key):
             return granted_id
         now, grants[key] = self._context.clock.now(), claim.claim_id
-        self._open_grants[claim.claim_id] = _OpenGrant(claim, node_id, now, now + CLAIM_TIMEOUT_S)
+        self._open_grants[claim.claim_id] = _OpenGrant(claim, node_id, now, now + CLAIM_TIMEOUT_S, now + READ_DELAY_S)
         if len(grants) > MAX_GRANT_COUNT:
             del grants[next(iter(grants))]
         return claim.claim_id
@@ -165,20 +171,30 @@ class FinishReporter(Actor):
                 self.spawn_task(self._replace_claim(grant))
             elif now - grant.granted_at > CLAIM_INTERVAL_S / 2 and grant.replace_at < math.inf:
                 batches[grant.node_id].append((claim_id, claim_id))
+                if now >= grant.read_at:
+                    self.spawn_task(self._read_request(grant))
         for node_id, items in batches.items():
             self._send_message(node_id, GrantBatch(items, is_repeated=True))
 
-    async def _replace_claim(self, grant: _OpenGrant) -> None:
-        claim = grant.claim
+    async def _read_request(self, grant: _OpenGrant) -> bool:
+        """Set `grant.request`, unless its row has been erased. Return False if the group does not answer."""
+        grant.read_at = math.inf
         try:
-            stored = await self._context.log.read_request(claim.request_id)
+            stored = await self._context.log.read_request(grant.claim.request_id)
         except UnavailableError:
+            grant.read_at = self._context.clock.now() + REPLACEMENT_DELAY_S
+            return False
+        if stored and stored.status == "decided":
+            request = _decode_request(stored)
+            if request.outcome.finished_at == grant.claim.finished_at:
+                grant.request = _drop_content(request)
+        return True
+
+    async def _replace_claim(self, grant: _OpenGrant) -> None:
+        if grant.request is None and not await self._read_request(grant):
             grant.replace_at = self._context.clock.now() + REPLACEMENT_DELAY_S
-            return
-        outcome = stored.content.outcome if stored else None
-        is_same = outcome is not None and not outcome.erasure_reason and outcome.finished_at == claim.finished_at
-        if stored and is_same and claim.claim_id in self._open_grants:
-            self.handle_decision(stored, claim.claim_id)
+        elif grant.request and grant.claim.claim_id in self._open_grants:
+            self._claim_report(grant.claim.request_id, grant.request, grant.claim.claim_id)
 
     def _repeat_claims(self) -> None:
         now = self._context.clock.now()
@@ -222,6 +238,19 @@ class FinishReporter(Actor):
         )
         for callback in self.subscribers:
             callback(request)
+
+
+def _decode_request(stored: StoredRequest) -> FinishedRequest:
+    content = stored.content
+    assert content.outcome is not None
+    return FinishedRequest(load_record(content.record), content.outcome, content.token_ids, content.timeline)
+
+
+def _drop_content(request: FinishedRequest) -> FinishedRequest:
+    """A report and its subscribers need only the number of tokens."""
+    sampling = SamplingParams(max_tokens=request.record.sampling.max_tokens)
+    record = replace(request.record, presentation=b"", sampling=sampling)
+    return FinishedRequest(record, request.outcome, [0] * len(request.token_ids), request.timeline)
 
 
 def _get_elapsed_s(started_at: float, ended_at: float) -> float:
