@@ -30,6 +30,7 @@ class Discovery:
         self._channel = channel
         self._anti_entropy = anti_entropy
         self.configured_seeds = list(seeds)
+        self.other_role_seeds: set[Address] = set()  # The configured seeds whose last node did not have `seed_role`.
         self._seeds = [address for address in dict.fromkeys(seeds) if address != environment.network.address]
         self._seed_ids: dict[
             Address, NodeId
@@ -100,6 +101,14 @@ class Discovery:
             self._seed_ids.setdefault(address, sender_id)
         else:
             self._seed_ids[address] = sender_id
+        if record := self._table.records.get(self._seed_ids[address]):
+            self._record_seed_role(address, record)
+
+    def _record_seed_role(self, address: Address, record: MemberRecord) -> None:
+        if record.role == self._seed_role:
+            self.other_role_seeds.discard(address)
+        else:
+            self.other_role_seeds.add(address)
 
     def _is_seed_alive(self, address: Address) -> bool:
         record = self._table.records.get(self._seed_ids.get(address, ""))
@@ -132,6 +141,7 @@ class Discovery:
         for address in self._seeds:
             if address == new.address or self._seed_ids.get(address) == new.node_id:
                 self._seed_alive_times[address] = self._environment.clock.now()
+                self._record_seed_role(address, new)
         if new.status is MemberStatus.DEAD:
             self._dead_peers[new.node_id] = new.address
             if len(self._dead_peers) > MAX_DEAD_PEER_COUNT:
