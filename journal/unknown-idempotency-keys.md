@@ -30,5 +30,7 @@ a side with at least half of the entry nodes accept an own key then. Wrong guess
 Equal halves both accept, since a tie-break would stop own keys for good if the winning half is lost before any group
 exists, where `forget` has nothing to act on. Such a run has a private namespace, and cannot be resumed without its digest.
 
+The count now decides only before the first group of any shard ([why](bugs/lost-entries-refuse-keys.md)).
+
 **Cost.** Own keys get 503 wherever a group of their shard has no majority, until it returns or is forgotten. Best-effort
 prompts use no prefix cache there. A healthy cluster sends no further message.

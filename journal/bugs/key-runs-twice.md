@@ -11,5 +11,5 @@
 - **Tests.** `tests/entry/test_unknown_keys.py`, and the last test of `test_minority_retries.py`. Half of the simulator's
   clients now have own keys, and a second id on a node that knew the first group is a violation.
 - **Cost.** Own keys get 503 without a majority. A keyed prompt there takes one more round trip.
-- **Remains.** Nodes that have never met, equal halves before a shard's first group, and keys that are only on the
+- **Remains.** Nodes that have never met, equal halves before the cluster's first group, and keys that are only on the
   missing stores of an older format.

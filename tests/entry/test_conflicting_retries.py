@@ -118,3 +118,14 @@ def test_every_entry_node_knows_whether_a_request_exists():
         assert list_answers() == [True] * 3
         cluster.delete_request(cluster.entries[0], "request")
         assert list_answers() == [False] * 3
+
+
+def test_stages_among_the_seeds_do_not_count_as_missing_entry_nodes():
+    with EntryCluster().start() as cluster:
+        stage_addresses = [machine.process.address for machine in cluster.machines if machine not in cluster.entries]
+        cluster.seeds = ["replaced-1:7000", "replaced-2:7000", *stage_addresses]
+        cluster.seeds += [each.process.address for each in cluster.entries]
+        entry = cluster.start_entry(host="replacement")
+        cluster.world.run_for(5)
+        cluster.accept_request(entry, "request", is_idempotent=True, is_best_effort=False, max_tokens=400)
+        assert resume_without_digest(entry).texts

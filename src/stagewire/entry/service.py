@@ -146,7 +146,7 @@ class EntryService:
     async def _may_have_request(self, key: str) -> bool:
         task = self.actor.spawn_task(self._table.look_up_key(key))  # Never cancelled: it may complete a decision.
         await asyncio.wait([task], timeout=DRAIN_LOOKUP_TIMEOUT_S)
-        if not task.done() or self._key_search.census.count_competing_nodes(key):
+        if not task.done() or self._key_search.census.find_competing_nodes(key):
             return True
         return task.result().error_message is not None or bool(task.result().requests)
 

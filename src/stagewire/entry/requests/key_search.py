@@ -44,9 +44,8 @@ class KeySearch:
             any(each.has_tombstone for each in results),
             next((each.doubt for each in results if each.doubt), None),
         )
-        if result.doubt is None and (silent_count := self.census.count_competing_nodes(key)):
-            result.doubt = f"{silent_count} entry nodes are silent; use one of them, or restart or replace them"
-            result.is_tie = silent_count == self.census.count_responsive_nodes()
+        if result.doubt is None and (competing_nodes := self.census.find_competing_nodes(key)):
+            result.doubt, result.is_tie = competing_nodes
         return result
 
     async def check_tombstone(self, request_id: str, node_ids: Iterable[NodeId]) -> None:
