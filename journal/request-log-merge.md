@@ -49,7 +49,13 @@ A throwaway model with atomic quorum operations compared the designs. Bad seeds 
   which an existing test showed. `complete_until_ms` now erases those.
 - Closing an accepted successor is not free. With ordinary faults, 2 of 2,500 seeds of the message-level model chose both
   the successor and its closed copy, which then merged without a wrong reply. The model's check of one view for each epoch
-  now excepts that pair. Without the rule, 5 of 4,000 disasters lost a request with the successor's disks, against 0.
+  excepts two views only if one is or descends from that successor, and the other from its copy. Without the rule, 5 of
+  4,000 disasters lost a request with the successor's disks, against 0.
+- An independent reviewer (a model) found the model's first exemptions too wide. One such pair disabled the check of
+  epochs for the whole group. And any row that an import skipped counted as withheld, although no disk kept it, and although
+  the real code erases those below `complete_until_ms`. Now a 404 is exempt only if the watermark excluded every required
+  request of the key, none is that old, and a disk still has each one. The model does not expire a withheld row. The
+  table below was the same with either version.
 - The message-level model does not notice an import without the translation of expiry times, or without the rank of a
   cancel, in 3,000 seeds. Tests of the real code do.
 

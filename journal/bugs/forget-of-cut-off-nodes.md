@@ -17,6 +17,8 @@ another clock sets its rows aside and imports them, unfinished ones too. Within 
 
 **Test.** `test_both_sides_of_a_forget_keep_their_requests_cancels_and_deletes`, with 0 and 20 view changes, and
 `test_random_disasters.py`. `tests/scenarios/test_two_histories.py` repeats the tester's case on real processes, with a
-second node on the small side, because a DELETE now needs two disks.
+second node on the small side, because a DELETE now needs two disks. Its first version ran the sides in turn and stopped at
+its first success. A second test therefore heals a live partition, checks for 30 s that no side contradicts a call that
+it confirmed, and then requires one answer from every node. With 0.5.0, the small side serves a deleted request.
 
 **Cost.** Format 5. A group answers late or with 503 while it imports. A request that both sides ended keeps one outcome.
