@@ -69,3 +69,20 @@ def test_detached_prompt_that_waits_for_kv_blocks_delays_and_refuses_no_prompt()
         assert max(list_first_token_waits(probes)) < 1
         cluster.wait_until(lambda: not is_running(cluster, detached), 120)
         assert_no_failure(cluster)
+
+
+@pytest.mark.parametrize(("prompt_tokens", "max_tokens"), [(5, 2), (2000, 2), (5, 600)])
+def test_oldest_detached_prompt_refuses_no_prompt_that_does_not_delay_it(prompt_tokens, max_tokens):
+    with create_cluster(config=create_config(4, 2)).start() as cluster:
+        detached = submit_and_disconnect(cluster, 10500, 20)
+        stream = submit_prompt(cluster, 3000, 1000)
+        cluster.world.run_for(15)
+        probes = []
+        for _ in range(2):
+            probes.append(submit_prompt(cluster, prompt_tokens, max_tokens, priority=Priority.INTERACTIVE))
+            cluster.world.run_for(15)
+        assert is_running(cluster, detached) and not count_refusals(cluster)
+        cluster.wait_until(lambda: all(client.is_finished for client in [stream, *probes]), 120)
+        assert find_longest_gap([stream]) < MAX_TOKEN_WAIT_S / 2
+        cluster.wait_until(lambda: not is_running(cluster, detached), 120)
+        assert_no_failure(cluster)

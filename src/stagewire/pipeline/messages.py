@@ -346,6 +346,19 @@ class RequestStatus(Message, tag="request_status"):
     intervals: StatusIntervals
 
 
+class DetachedReservation(msgspec.Struct, frozen=True):
+    """The KV blocks of attempts without a client that are not preemptible. Other prompts may backfill them."""
+
+    block_count: int = 0
+    spare_block_count: int = 0  # A prompt of at most this many blocks fits beside those attempts.
+    max_backfill_tokens: int = 0  # A prompt with at most this `max_tokens` ends before they can start.
+
+    def count_backfill_blocks(self, block_count: int, max_tokens: int, priority: Priority) -> int:
+        """Return the reserved blocks that count as free for a prompt, because it does not delay those attempts."""
+        can_backfill = block_count <= self.spare_block_count or max_tokens <= self.max_backfill_tokens
+        return self.block_count if can_backfill and priority is not Priority.BATCH else 0
+
+
 class PipelineStatus(EpochMessage, tag="pipeline_status"):
     is_ready: bool = False
     is_draining: bool = False
@@ -373,6 +386,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     draft_counts: tuple[int, int] = (0, 0)  # The draft tokens that stage 0 has sent, and the accepted ones.
     unreachable_id: NodeId | None = None  # The member whose lost connection ended this epoch.
     unreachable_standby_ids: list[NodeId] = msgspec.field(default_factory=list)  # As in `RingReport`.
+    detached_reservation: DetachedReservation = DetachedReservation()  # `free_block_count` excludes its blocks.
 
     def count_other_sequences(self, min_priority: Priority) -> int:
         if min_priority is Priority.INTERACTIVE:

@@ -132,7 +132,7 @@ class Arrival:
             if route.estimate.service_s <= max_s
             and can_admit_blocks(
                 route.view.status.cost,
-                route.view.status.free_block_count,
+                stream.count_free_blocks(route.view),
                 stream.count_new_blocks(route.view),
                 stream.priority,
             )

@@ -76,7 +76,7 @@ def estimate_next_token(
     offset_s = compute_queue_offset(own_count * position_time_s, stream.is_replay, stream.was_interrupted, priority)
     due_in_s = stream.due_at + offset_s - view.received_at
     restore_s = _estimate_restore(view, stream, stored_count, position_time_s)
-    has_capacity = stream.count_new_blocks(view) <= status.free_block_count or not view.sequence_count
+    has_capacity = stream.count_new_blocks(view) <= stream.count_free_blocks(view) or not view.sequence_count
     if own := attempt and attempt.prefill:
         due_in_s, has_capacity = own.due_in_s, not own.is_waiting_for_kv
         restore_s = own.fetch_s or restore_s

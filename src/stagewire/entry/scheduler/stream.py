@@ -323,6 +323,12 @@ class Stream:
         is_pending = count == shared.position_count and view.location not in shared.locations
         return min(count, self.prefix.position_count) if is_pending else count
 
+    def count_free_blocks(self, view: PipelineView) -> int:
+        """Return the KV blocks of `view` that this request may reserve."""
+        status, max_tokens = view.status, self.record.sampling.max_tokens
+        backfill_count = status.detached_reservation.count_backfill_blocks(self.block_count, max_tokens, self.priority)
+        return status.free_block_count + backfill_count
+
     def count_new_blocks(self, view: PipelineView) -> int:
         """Return what an attempt would add to the KV blocks that `view` has reserved."""
         is_shared = self.is_reserving and view.location in self.shared_prefix.locations

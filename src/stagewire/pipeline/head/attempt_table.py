@@ -20,7 +20,7 @@ from stagewire.pipeline.head.shared_prefixes import (
 )
 from stagewire.pipeline.head.suspects import list_startable_attempts
 from stagewire.pipeline.head.token_outbox import TokenOutbox
-from stagewire.pipeline.head.turns import has_finished_turn, list_turn_victims, list_victims_of_detached
+from stagewire.pipeline.head.turns import has_finished_turn, list_turn_victims
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
 from stagewire.pipeline.messages import (
     CLASS_OFFSETS_S,
@@ -32,6 +32,7 @@ from stagewire.pipeline.messages import (
     CachedPrefix,
     CloseAttempt,
     Credits,
+    DetachedReservation,
     EndReason,
     EpochMessage,
     OpenAttempt,
@@ -120,6 +121,23 @@ class HeadAttemptTable:
         """Attempts without a client yield their blocks, so those count as free."""
         attempts = {item for item in self.attempts.values() if not item.is_preemptible}
         return self.batcher.cost.kv_capacity - sum_blocks(attempts, _count_reserved_blocks)
+
+    def compute_detached_reservation(self) -> DetachedReservation:
+        """A detached attempt preempts no client's attempt, so admission must let those that block it end.
+
+        A backfilled prompt that blocks it too has at most half of their remaining output, so that series is finite.
+        """
+        reserving = {item for item in self.attempts.values() if not item.is_preemptible}
+        if not (detached := {item for item in reserving if item.is_detached}):
+            return DetachedReservation()
+        capacity, attached = self.batcher.cost.kv_capacity, reserving - detached
+        spare_count = capacity - sum_blocks(detached, _count_reserved_blocks)
+        blocking = {item for item in attached if item.reserved_block_count > spare_count}
+        return DetachedReservation(
+            sum_blocks(reserving, _count_reserved_blocks) - sum_blocks(attached, _count_reserved_blocks),
+            capacity - sum_blocks(reserving - blocking, _count_reserved_blocks),
+            max((item.spec.sampling.max_tokens - item.output_count for item in blocking), default=0) // 2,
+        )
 
     def list_running_prefixes(self) -> list[RunningPrefix]:
         attempts = filter(can_share_prefix, self.attempts.values())
@@ -331,7 +349,10 @@ class HeadAttemptTable:
         if (base := attempt.base) is not None and base.is_queued:
             backlog_count -= min(base.expected_count, max(0, attempt.shared_count - base.processed_position))
         block_count = attempt.reserved_block_count - attempt.shared_count // BLOCK_POSITIONS
-        has_blocks = can_admit_blocks(self.batcher.cost, self.count_free_blocks(), block_count, attempt.priority)
+        free_count = self.count_free_blocks() + self.compute_detached_reservation().count_backfill_blocks(
+            attempt.reserved_block_count, attempt.spec.sampling.max_tokens, attempt.priority
+        )
+        has_blocks = can_admit_blocks(self.batcher.cost, free_count, block_count, attempt.priority)
         sequence_count = sum(item.priority >= attempt.priority for item in self.attempts.values())
         return has_blocks and backlog_count <= limits.backlog_count and sequence_count <= limits.sequence_count
 
@@ -432,8 +453,6 @@ class HeadAttemptTable:
             return None
         running, now = self._list_running_attempts(), self._clock.now()
         victims = [attempt for attempt in running if attempt.is_preemptible]
-        if not victims and waiting.is_detached:
-            victims = list_victims_of_detached(waiting, running, now)
         if not victims and waiting.priority is not Priority.BATCH:
             victims = [item for item in running if item.priority is Priority.BATCH and has_finished_turn(item, now)]
         if not (victims or waiting.is_detached):

@@ -238,6 +238,7 @@ class PipelineHead:
             self._publisher.publish_status(status, None, (), self._advanced_at)
             return
         status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
+        status.detached_reservation = table.compute_detached_reservation()
         status.other_sequence_count, status.idle_attempt_ids = len(table.attempts), table.list_idle_attempts()
         status.prefixes, table.prefixes, status.finished_count = table.prefixes, [], table.batcher.finished_count
         counters = self._reporter.worker.table.draft_counters

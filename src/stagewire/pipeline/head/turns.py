@@ -16,16 +16,6 @@ def has_finished_turn(attempt: HeadAttempt, now: float, *, is_other_due: bool = 
     return decode_s >= MIN_DECODE_FACTOR * attempt.setup_s
 
 
-def list_victims_of_detached(first: HeadAttempt, running: list[HeadAttempt], now: float) -> list[HeadAttempt]:
-    """Return the `running` attempts that may yield to the detached attempt `first`.
-
-    Its wait starts at `opened_at`, because a turn of it may end without a token. All of `running` must have finished
-    their turns, because a victim would otherwise restart before `first` has room.
-    """
-    is_due = now - first.opened_at > MAX_QUEUE_TIME_S
-    return running if is_due and all(has_finished_turn(attempt, now) for attempt in running) else []
-
-
 def list_turn_victims(
     first: HeadAttempt, waiting: list[HeadAttempt], running: list[HeadAttempt], position_time_s: float, now: float
 ) -> list[HeadAttempt]:
