@@ -10,7 +10,8 @@ streams](detached-prompt-stops-streams.md). Interactive prompts of 5 tokens got 
 **Fix.** A detached attempt no longer preempts an attempt with a client, which deletes `list_victims_of_detached`. It
 waits until the streams that do not fit have ended. Meanwhile, interactive and default prompts backfill its reservation,
 as in a batch scheduler: a prompt ignores the reservation if it fits beside it, or if its `max_tokens` is at most half of
-the longest remaining output of a blocking stream. The half makes the series of such prompts finite.
+the longest remaining output of a blocking stream. The half makes the series of such prompts finite. A stream that fitted
+at first and then grew still counts against the spare blocks, so that such streams cannot replace each other forever.
 
 Rejected without a trial: a reservation that refuses only batch prompts, because the request would never end under
 steady load; and abandoning it after a timeout, because its client may return for the answer.

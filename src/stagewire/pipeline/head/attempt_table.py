@@ -133,9 +133,11 @@ class HeadAttemptTable:
         capacity, attached = self.batcher.cost.kv_capacity, reserving - detached
         spare_count = capacity - sum_blocks(detached, _count_reserved_blocks)
         blocking = {item for item in attached if item.reserved_block_count > spare_count}
+        # One that has outgrown the spare blocks still counts against them, or a series of those would never end.
+        oversized = {item for item in blocking if item.spec.count_reserved_blocks(item.spec.prompt_count) > spare_count}
         return DetachedReservation(
             sum_blocks(reserving, _count_reserved_blocks) - sum_blocks(attached, _count_reserved_blocks),
-            capacity - sum_blocks(reserving - blocking, _count_reserved_blocks),
+            capacity - sum_blocks(reserving - oversized, _count_reserved_blocks),
             max((item.spec.sampling.max_tokens - item.output_count for item in blocking), default=0) // 2,
         )
 
