@@ -6,6 +6,7 @@ A file describes the code at the time it was written, so its paths and figures m
 ## The whole system
 
 - [The check of release 0.5.0](release-check.md)
+- [What the fixes of stored requests cost a healthy cluster](cost-of-the-fixes.md)
 - [Where the time goes](time-budget.md)
 - [The fault gap](fault-gap.md)
 - [From 29 to 980 machines](scale.md)
