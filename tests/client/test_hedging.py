@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from stagewire.api.body_reader import SMALL_BODY_BYTES
 from stagewire.client import AsyncClient, StatusError, event_stream, http_call, liveness
 from stagewire.client.entry_monitor import Health
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
 from tests.support.transport import wait_until
 
@@ -74,3 +76,61 @@ async def test_stream_passes_a_frozen_node_behind_a_load_balancer(monkeypatch, f
         client.stream_completion("prompt") as stream,
     ):
         assert await stream.read_text() == "".join(TEXTS)
+
+
+async def test_large_prompt_is_not_uploaded_again_while_it_may_be_in_transit(monkeypatch):
+    monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(http_call, "UNSTORED_HEDGE_INTERVAL_S", 0.01)
+    async with serve_scripts(*[["hang"]] * 50, entry_count=1) as entries, AsyncClient(entries.urls) as client:
+        call = await start_call(client, entries, b'{"store": false}'.ljust(2 * SMALL_BODY_BYTES))
+        stream = asyncio.create_task(client.stream_completion("x" * SMALL_BODY_BYTES).__aenter__())
+        await wait_until(lambda: len(entries.requests) >= 2)
+        await asyncio.sleep(0.2)
+        for task in (call, stream):
+            task.cancel()
+        await asyncio.wait([call, stream])
+        assert len(entries.requests) == 2
+
+
+async def test_resume_of_a_large_prompt_is_hedged_by_its_id(monkeypatch):
+    monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.5)
+    async with (
+        serve_scripts([*ALL_FRAMES[:3], "reset"], ["hang"], entry_count=1) as entries,
+        AsyncClient(entries.urls) as client,
+        asyncio.timeout(20),
+        client.stream_completion("x" * SMALL_BODY_BYTES) as stream,
+    ):
+        assert await stream.read_text() == "".join(TEXTS)
+    assert entries.requests[-1].method == "GET"
+
+
+async def test_late_refusal_of_a_prompt_and_of_its_hedge_stays_429(monkeypatch):
+    monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.05)
+    async with serve_scripts(*[429] * 100, entry_count=1) as entries, AsyncClient(entries.urls) as client:
+        entries.host_states[entries.urls[0].removeprefix("http://")] = "freeze"
+        opening = asyncio.create_task(client.stream_completion("prompt").__aenter__())
+        await asyncio.sleep(0.3)
+        entries.is_released.set()
+        with pytest.raises(StatusError) as caught:
+            await opening
+    assert caught.value.status == 429
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only a client with one URL hedges a stream's POST")
+async def test_stream_passes_a_frozen_node_behind_two_load_balancers(monkeypatch):
+    monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.05)
+    async with serve_scripts(["hang"], entry_count=2) as entries, AsyncClient(entries.urls) as client:
+        for entry in client._get_pool().entries[1:]:
+            entry.health = Health.UNHEALTHY
+        monkeypatch.setattr(client._get_pool().monitor, "watch_entry", lambda *arguments, **options: None)
+        with expect_symptom(TimeoutError):
+            async with asyncio.timeout(1), client.stream_completion("prompt") as stream:
+                await stream.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a stored call waits, however short its retention is")
+async def test_stored_answer_is_fetched_past_a_frozen_node_behind_a_load_balancer(monkeypatch):
+    monkeypatch.setattr(http_call, "UNSTORED_HEDGE_INTERVAL_S", 0.05)
+    async with serve_scripts(["hang"], [b"answer"], entry_count=1) as entries, AsyncClient(entries.urls) as client:
+        with expect_symptom(TimeoutError):
+            await asyncio.wait_for(await start_call(client, entries), 1)

@@ -20,7 +20,7 @@ from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonito
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.events import EventOrder, EventParser, ServerEvent
-from stagewire.client.hedging import HEDGE_TIMEOUT_S, repeat_hedge, run_with_hedge
+from stagewire.client.hedging import HEDGE_TIMEOUT_S, get_upload_time_s, repeat_hedge, run_with_hedge
 from stagewire.client.liveness import ResponseTimeout, renew_timeout
 from stagewire.client.retry import RetrySchedule
 from stagewire.client.submission_retry import SubmissionRetry
@@ -194,7 +194,7 @@ class EventStream:
         total_timeout = ResponseTimeout(self._pool.monitor, 2 * CALL_TIMEOUT_S)
         try:
             async with total_timeout, timeout, contextlib.nullcontext() if body is None else renewal:
-                response = await self._send_request(entry.url + path, body, headers)
+                response = await self._send_request(entry.url, path, body, headers)
         finally:
             self._submission.has_timed_out |= timeout.has_expired or total_timeout.has_expired
         self._pool.stream_responses.add(response)
@@ -214,29 +214,46 @@ class EventStream:
             return await self._open_connection(entry)
         return _Connection(entry, response, ConnectionRecord(entry.url, time.time()), self._pool.monitor)
 
-    async def _send_request(self, url: str, body: bytes | None, headers: Mapping[str, str]) -> aiohttp.ClientResponse:
+    async def _send_request(
+        self, url: str, path: str, body: bytes | None, headers: Mapping[str, str]
+    ) -> aiohttp.ClientResponse:
         """With a single URL, the monitor detects no frozen node, so a POST without a response is hedged."""
         send = functools.partial(
             self._pool.session.request,
-            "GET" if body is None else "POST",
-            url,
-            data=body,
             headers=headers,
             trace_request_ctx={"handle_sending": self._submission.record_sending},
         )
+        call = send(
+            "GET" if body is None else "POST", url + path, data=body, middlewares=[self._submission.observe_request]
+        )
+        if body is None or len(self._pool.entries) > 1:
+            return await call
+        if is_by_id := bool(self.request_id and get_upload_time_s(body)):  # That needs a majority, but no upload.
+            path, body = f"/v1/requests/{self.request_id}/stream", None
+        hedge_lock = asyncio.Lock()
 
         async def send_hedge() -> aiohttp.ClientResponse | None:
-            if (response := await send()).status == 200:
+            async with hedge_lock:
+                response = await send("GET" if is_by_id else "POST", url + path, data=body)
+            if response.status == 200:
                 return response
+            if response.status < 500:
+                self._submission.record_response(response)
             response.close()
             return None
 
-        call = send(middlewares=[self._submission.observe_request])
-        if body is None or len(self._pool.entries) > 1:
-            return await call
-        hedge, response = asyncio.create_task(repeat_hedge(send_hedge, HEDGE_TIMEOUT_S)), None
+        async def send_original() -> aiohttp.ClientResponse:
+            """A refusal rules out a run only together with that of the open hedge."""
+            if 400 <= (response := await call).status < 500:
+                await response.read()
+                async with hedge_lock:
+                    pass
+            return response
+
+        hedge = asyncio.create_task(repeat_hedge(send_hedge, HEDGE_TIMEOUT_S, get_upload_time_s(body)))
+        response = None
         try:
-            response = await run_with_hedge(call, hedge)
+            response = await run_with_hedge(send_original(), hedge)
             return response
         finally:
             if hedge.done() and not hedge.cancelled() and hedge.result() is not response:

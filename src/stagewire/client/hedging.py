@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from time import monotonic
 from typing import TypeVar
 
+from stagewire.api.body_reader import BODY_TOTAL_TIMEOUT_S, SMALL_BODY_BYTES
 from stagewire.client.entry_monitor import CONNECTION_ERRORS
 from stagewire.client.entry_pool import release_frames
 
@@ -30,12 +31,17 @@ async def run_with_hedge(call: Awaitable[T], hedge: asyncio.Future[T]) -> T:
         hedge.cancel()
 
 
-async def repeat_hedge(send: Callable[[], Awaitable[T | None]], interval_s: float) -> T:
-    """Call `send` every `interval_s`, until its result is not None.
+def get_upload_time_s(body: bytes | None) -> float:
+    """Return for how long `body` may still be in transit, so that a duplicate would take its share of a slow link."""
+    return BODY_TOTAL_TIMEOUT_S if body and len(body) > SMALL_BODY_BYTES else 0.0
+
+
+async def repeat_hedge(send: Callable[[], Awaitable[T | None]], interval_s: float, min_delay_s: float) -> T:
+    """Call `send` every `interval_s`, but not before `min_delay_s`, until its result is not None.
 
     Behind a load balancer, other nodes answer the probes of a frozen one, so only a duplicate can find its request.
     """
-    sent_at = monotonic()
+    sent_at = monotonic() + max(0.0, min_delay_s - interval_s)
     while True:
         await asyncio.sleep(sent_at + interval_s - monotonic())
         sent_at = monotonic()

@@ -12,7 +12,7 @@ from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, HttpResponse, release_frames
 from stagewire.client.errors import StatusError
-from stagewire.client.hedging import repeat_hedge, run_with_hedge
+from stagewire.client.hedging import get_upload_time_s, repeat_hedge, run_with_hedge
 from stagewire.client.liveness import ResponseTimeout, renew_timeout
 from stagewire.client.submission_retry import SubmissionRetry
 
@@ -55,7 +55,8 @@ class HttpCall:
     async def fetch_response(self) -> HttpResponse:
         if not self._is_generation:
             return await self._pool.try_entries(self._send_attempt)
-        hedge = asyncio.create_task(repeat_hedge(self._send_hedge, UNSTORED_HEDGE_INTERVAL_S))
+        upload_time_s = get_upload_time_s(self._body)
+        hedge = asyncio.create_task(repeat_hedge(self._send_hedge, UNSTORED_HEDGE_INTERVAL_S, upload_time_s))
         hedge.add_done_callback(self._collect_response)
         try:
             return await run_with_hedge(self._retry.repeat_call(self._submit_prompt), self._hedge_response)

@@ -78,9 +78,14 @@ class SubmissionRetry:
             is_gateway_error = await _is_gateway_error(response)
         if is_gateway_error:
             self._record_interruption()
-        elif response.status >= 400 and MAY_EXIST_HEADER not in response.headers:
-            self._undecided_count -= 1
+        else:
+            self.record_response(response)
         return response
+
+    def record_response(self, response: aiohttp.ClientResponse) -> None:
+        """Call it for a response that an entry node has written."""
+        if response.status >= 400 and MAY_EXIST_HEADER not in response.headers:
+            self._undecided_count -= 1
 
     @contextlib.contextmanager
     def detect_interruption(self) -> Iterator[None]:
