@@ -7,9 +7,19 @@ import pytest
 
 from stagewire.api.errors import ApiError
 from stagewire.model.interface import SamplingState
-from tests.model.llama.test_answers import MESSAGES
-from tests.model.llama.test_values import STRING, create_model, describe_property, encode_piece, generate_argument
 from tests.support.known_bugs import KnownBugError, expect_symptom
+
+pytest.importorskip("tests.support.tiny_models")
+pytest.importorskip("pydantic")
+
+from tests.model.llama.test_answers import MESSAGES
+from tests.model.llama.test_values import (
+    STRING,
+    create_model,
+    describe_property,
+    encode_piece,
+    generate_argument,
+)
 
 JSON_OBJECT = {"response_format": {"type": "json_object"}}
 

@@ -19,12 +19,13 @@ from stagewire.model.chat import OutputSyntax
 from stagewire.model.interface import SamplingState
 from stagewire.model.output_text import OutputText
 from stagewire.model.reference import ReferenceOutput
-from tests.model.llama.test_answers import MESSAGES, REASONING_TEMPLATE, THINKING_TOKENS, list_items
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
 tiny_models = pytest.importorskip("tests.support.tiny_models")
 pydantic = pytest.importorskip("pydantic")
 Field = pydantic.Field
+
+from tests.model.llama.test_answers import MESSAGES, REASONING_TEMPLATE, THINKING_TOKENS, list_items  # noqa: E402
 
 
 class Address(pydantic.BaseModel):
