@@ -6,15 +6,18 @@ import pytest
 
 from stagewire.client import AsyncClient, UnreachableError
 from tests.support.known_bugs import KnownBugError, expect_symptom
-from tests.support.scripted_entry import ALL_FRAMES, ScriptedEntries, serve_scripts
+from tests.support.scripted_entry import ALL_FRAMES, TEXTS, ScriptedEntries, serve_scripts
 
 pytestmark = pytest.mark.extended
 
 CHUNK_BYTES, CHUNK_COUNT, CHUNK_INTERVAL_S = 3000, 100, 0.1
+KNOWN_BUG = pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="an upload delays the probe, so each node is suspected"
+)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="an upload delays the probe, so each node is suspected")
-async def test_prompt_whose_upload_delays_the_probes_is_answered(monkeypatch):
+@pytest.mark.parametrize("is_streaming", [False, pytest.param(True, marks=KNOWN_BUG)])
+async def test_prompt_whose_upload_delays_the_probes_is_answered(monkeypatch, is_streaming):
     """Only the first upload to each node is slow, so both waiting for it and repeating it succeed."""
     handle_request, upload_ends = ScriptedEntries.handle_request, {}
 
@@ -41,6 +44,11 @@ async def test_prompt_whose_upload_delays_the_probes_is_answered(monkeypatch):
         pool = client._get_pool()
         send_abortably = pool._send_abortably
         monkeypatch.setattr(pool, "_send_abortably", start_upload)
-        with expect_symptom(UnreachableError):
+        if is_streaming:
+            with expect_symptom(UnreachableError):
+                async with client.stream_completion("x" * CHUNK_COUNT * CHUNK_BYTES) as stream:
+                    text = await stream.read_text()
+            assert text == "".join(TEXTS)
+        else:
             response = await client.send_request("POST", "/v1/completions", b"{}".ljust(CHUNK_COUNT * CHUNK_BYTES))
-        assert response.body == b"".join(ALL_FRAMES)
+            assert response.body == b"".join(ALL_FRAMES)
