@@ -35,10 +35,11 @@ def test_flood_of_one_key_does_not_displace_the_request_of_another(cluster):
     assert abandoned_indexes and 0 not in abandoned_indexes
 
 
-def test_burst_of_one_key_that_is_still_spared_does_not_displace_the_request_of_another(cluster, monkeypatch):
+@pytest.mark.parametrize("is_same_key", [False, True])
+def test_burst_that_is_still_spared_does_not_displace_the_request_of_another_caller(cluster, monkeypatch, is_same_key):
     monkeypatch.setattr(settings, "MAX_DETACHED_PER_NODE", 4)
-    entry, clients = cluster.entries[0], close_streams(cluster, 1, principal="other")
-    burst = [cluster.submit_request(entry=entry, user=f"user-{index}") for index in range(6)]
+    entry, clients = cluster.entries[0], close_streams(cluster, 1, **{} if is_same_key else {"principal": "other"})
+    burst = [cluster.submit_request(entry=entry, user="job" if is_same_key else f"job-{index}") for index in range(6)]
     cluster.wait_until(lambda: all(client.is_accepted for client in burst))
     cluster.world.run_for(2)
     for client in burst:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from stagewire.entry.request_log import view_change
 from stagewire.entry.request_log.interface import Content
+from stagewire.entry.request_log.log_context import LogContext
 from tests.request_log.test_history_merge import read_statuses, reboot_nodes, wait_until_merged
 from tests.support.entry import shorten_tombstones
 from tests.support.known_bugs import KnownBugError, expect_symptom
@@ -97,6 +98,28 @@ def test_second_upgrade_keeps_the_requests_of_a_rollback_to_format_4(monkeypatch
         cluster.world.run_for(15)
         assert node.get_view(answer).view_id == absent.get_view(answer).view_id
         assert read_statuses(absent, running, answer) == ["running", "completed"]
+
+
+@pytest.mark.extended
+def test_stale_store_of_format_4_does_not_run_a_deleted_request_again(monkeypatch):
+    def create_format_4_successor(changer, view, *arguments, create=view_change.ViewChanger._create_successor):
+        return replace(create(changer, view, *arguments), parent_ids=(view.view_id,), origin_ids=())
+
+    shorten_tombstones(monkeypatch)
+    monkeypatch.setattr(view_change.ViewChanger, "_create_successor", create_format_4_successor)
+    monkeypatch.setattr(LogContext, "create_nonce", lambda context, group_id: context.create_random_id())
+    with LogCluster(retention_s=5) as cluster:
+        node = cluster.start(4).nodes[0]
+        record = msgspec.msgpack.encode(create_row(created_at=node.process.clock.get_unix_time()).record)
+        request = node.create_request("key", record=record)
+        cluster.world.run_for(1)
+        stale = next(each for each in cluster.list_members(request) if each is not node)
+        stale.process.kill()
+        node.run(node.log.erase_request(node.decide_request(request, lifetime_s=5)))
+        cluster.world.run_for(40)
+        cluster.restart_node(stale)
+        cluster.world.run_for(10)
+        assert node.read_request(request) is None
 
 
 @pytest.mark.extended

@@ -55,8 +55,7 @@ class HttpCall:
     async def fetch_response(self) -> HttpResponse:
         if not self._is_generation:
             return await self._pool.try_entries(self._send_attempt)
-        upload_time_s = get_upload_time_s(self._body)
-        hedge = asyncio.create_task(repeat_hedge(self._send_hedge, UNSTORED_HEDGE_INTERVAL_S, upload_time_s))
+        hedge = asyncio.create_task(repeat_hedge(self._send_hedge, UNSTORED_HEDGE_INTERVAL_S, 0.0))
         hedge.add_done_callback(self._collect_response)
         try:
             return await run_with_hedge(self._retry.repeat_call(self._submit_prompt), self._hedge_response)
@@ -105,7 +104,8 @@ class HttpCall:
             self._suspected_attempts.popitem()[1].cancel()
 
     async def _send_hedge(self) -> HttpResponse | None:
-        if self._sent_entry is None or _is_stored(self._body or b""):
+        """Large bodies are not hedged, because their repeated uploads would saturate a slow link."""
+        if self._sent_entry is None or get_upload_time_s(self._body) or _is_stored(self._body or b""):
             return None
         async with self._pool.session.post(
             self._sent_entry.url + self._path,
@@ -114,6 +114,8 @@ class HttpCall:
             trace_request_ctx={"handle_sending": self._retry.record_sending},
         ) as response:
             content = await response.read()
+        if response.status < 500:
+            self._retry.record_response(response)
         return HttpResponse(response.status, response.headers, content) if response.status == 200 else None
 
     async def _send_attempt(self, entry: Entry) -> HttpResponse:

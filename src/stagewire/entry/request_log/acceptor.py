@@ -184,7 +184,9 @@ class Acceptor:
             state.has_lost_rows = old.has_lost_rows
             tables.delete_undecided_rows(self.connection, state.segment_id, includes_live=False)
             # This store's clock may have run while the members of `view`, which have these requests, were all off.
-            if old.get_time_s(store_id, store_time_s) > (time_s := store_time_s + offset_s):
+            # If it was no member, it may have copied the tombstones of a store whose clock did.
+            time_s = store_time_s + offset_s
+            if old.view.get_member(store_id) is None or old.get_time_s(store_id, store_time_s) > time_s:
                 tables.delete_early_expiries(self.connection, state.segment_id, int(1000 * time_s))
         elif old.segment_id in tables.list_segment_ids(self.connection, group_id):
             for row in tables.read_undecided_rows(self.connection, old.segment_id):

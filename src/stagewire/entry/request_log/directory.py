@@ -53,6 +53,7 @@ class Peer:
     round_trip_s: float = MAX_ROUND_TRIP_S
     status_asked_at: float = 0.0  # `status` is no older than this.
     started_at: float = 0.0  # Unix seconds, by its own clock.
+    discovered_at: float = 0.0  # By this node's monotonic clock.
     is_new: bool = True  # No call for its status has ended yet.
     status_requested: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -159,9 +160,9 @@ class StoreDirectory:
             return 0.0
         return self._clock.now() - self._failure_times.get(store_id, self._started_at)
 
-    def has_lost_store(self, store_id: StoreId) -> bool:
-        """Return whether the store has answered this process, and no longer does."""
-        return store_id in self._failure_times and self.get_peer(store_id) is None
+    def has_lost_store(self, store_id: StoreId, before: float) -> bool:
+        """Return whether the store has answered this process, and has not since a time `before`."""
+        return self._failure_times.get(store_id, math.inf) < before and self.get_peer(store_id) is None
 
     def is_reported_alive(self, member: Member) -> bool:
         """Return whether membership sees a process of `member` alive, as when only this node cannot reach it."""
@@ -271,6 +272,7 @@ class StoreDirectory:
                 peer.status_requested.set()
         elif new.is_live:
             peer = self.peers[new.node_id] = Peer(new.node_id, new.address, new.site)
+            peer.discovered_at = self._clock.now()
             self._actor.spawn_task(self._follow_peer(peer))
 
     async def _follow_peer(self, peer: Peer) -> None:

@@ -45,10 +45,10 @@ class ReadinessMonitor:
         return self._is_repairing
 
     def _blocks_replacement(self, view: View, newest: Peer) -> bool:
-        """Return whether this member has seen `view` lose its majority, so that `newest` has none of its requests."""
+        """Return whether this member has seen `newest` start after a loss in `view`, which now cannot add it."""
         if view.get_member(newest.store_id) or not view.get_member(self._stores.local_peer.store_id):
             return False
-        has_seen_loss = any(self._stores.has_lost_store(each.store_id) for each in view.members)
+        has_seen_loss = any(self._stores.has_lost_store(each.store_id, newest.discovered_at) for each in view.members)
         return has_seen_loss and not self._groups.can_change_view(view)
 
     def _update_repair_state(self) -> None:

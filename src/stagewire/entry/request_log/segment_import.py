@@ -228,6 +228,8 @@ def _may_be_dropped(view: View, segment: Segment, register: Register) -> bool:
     assert register.value is not None
     if created_at_ms := register.value.created_at_ms:
         return created_at_ms <= view.watermark_ms
+    if not (register.is_decided or segment.shares_lineage):  # The segment's clock may have run on in a stale view.
+        return view.horizon_ms > 0
     # An earlier format accepted it. Its outcome, in any history that continues this row, expired no earlier than this.
     return (register.value.expires_at_ms if register.is_decided else 1000 * segment.time_s) < view.horizon_ms
 

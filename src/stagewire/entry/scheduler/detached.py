@@ -46,14 +46,17 @@ def abandon_excess(streams: Collection[Stream], record: RequestRecord, usage: Us
 
 
 def _select_node_excess(streams: Iterable[Stream], now: float) -> list[Stream]:
-    """A key's requests age in proportion to their number, so one key's flood does not displace another's requests."""
+    """A request ages in proportion to its key's count and its user's, so a flood does not displace other requests."""
     detached = [stream for stream in streams if stream.is_detached and not stream.is_recently_orphaned(now)]
     key_counts = Counter(stream.record.principal for stream in detached)
-    excess = heapq.nlargest(
-        len(detached) + 1 - settings.MAX_DETACHED_PER_NODE,
-        detached,
-        key=lambda stream: (now - stream.detached_since) * key_counts[stream.record.principal] / stream.record.weight,
-    )
+    user_counts = Counter((stream.record.principal, stream.record.user) for stream in detached)
+
+    def compute_age(stream: Stream) -> float:
+        record = stream.record
+        factor = key_counts[record.principal] * user_counts[record.principal, record.user] / record.weight
+        return (now - stream.detached_since) * factor
+
+    excess = heapq.nlargest(len(detached) + 1 - settings.MAX_DETACHED_PER_NODE, detached, key=compute_age)
     return list(_select_candidates(excess, now))  # No other request ends instead of one that is spared.
 
 

@@ -76,6 +76,15 @@ def _count_filled_blocks(attempt: HeadAttempt) -> int:
     return min(count_blocks(attempt.position_count + MAX_DRAFT_TOKENS), attempt.reserved_block_count)
 
 
+def _count_blocking_tokens(attempts: set[HeadAttempt], block_count: int) -> int:
+    """Return the output tokens after which the remaining `attempts` fit into `block_count` blocks."""
+    pairs = sorted((item.spec.sampling.max_tokens - item.output_count, item.reserved_block_count) for item in attempts)
+    for token_count, reserved_count in reversed(pairs):
+        if (block_count := block_count - reserved_count) < 0:
+            return token_count
+    return 0
+
+
 class HeadAttemptTable:
     def __init__(self, context: StageContext, wiring: Wiring, batcher: MicroBatcher, archive: TokenArchive) -> None:
         self.attempts: dict[str, HeadAttempt] = {}
@@ -138,7 +147,7 @@ class HeadAttemptTable:
         return DetachedReservation(
             sum_blocks(reserving, _count_reserved_blocks) - sum_blocks(attached, _count_reserved_blocks),
             capacity - sum_blocks(reserving - oversized, _count_reserved_blocks),
-            max((item.spec.sampling.max_tokens - item.output_count for item in blocking), default=0) // 2,
+            _count_blocking_tokens(attached, spare_count) // 2,
         )
 
     def list_running_prefixes(self) -> list[RunningPrefix]:
