@@ -30,3 +30,5 @@ On real processes, one run each on four shared cores, in the 80 s after the kill
 
 **Cost.** A client that returns after its node has seen 512 later closes gets `abandoned` instead of its answer. A resume of a request
 that was waiting for idle stages starts up to 0.1 s later on another node.
+
+**Later.** A third tester showed the same displacement among the users of one key, so the age is also multiplied by the user's count.

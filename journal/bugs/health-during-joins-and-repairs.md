@@ -25,3 +25,6 @@ keeps passing, because operators wait for it before they run `forget`, so a proc
 
 **Cost.** A load balancer has one node fewer during a repair, and until it can end if the new member's disk is too small. A node that
 starts beside an unreachable entry node passes `/health` up to 10 s later. A silent loss is reported only once it has been detected.
+
+**Later.** That rule first took three of four survivors of a site's loss out of service, because the last node to start was no replacement.
+It now needs a node that appeared after the loss: `test_survivors_of_a_lost_majority_pass_while_no_replacement_has_started`.

@@ -20,3 +20,7 @@ id, which needs no body. A refusal waits for the open hedge, and counts that one
   each long one twice for a third of its time.
 - With several URLs, streams are not hedged, although each URL may be a load balancer.
 - Each hedge reaches the frozen node again with a probability of one in the number of nodes.
+
+**Later.** Another tester found both bugs again in non-streaming calls with `store: false`: 30 of 48 got 408. A large body is now never
+hedged there, so it can lose its answer to a frozen node as in 0.5.0, and a refused hedge is counted. Hedges of small streaming prompts
+still share a saturated link.

@@ -22,3 +22,6 @@ steady load; and abandoning it after a timeout, because its client may return fo
 **Cost.** One field in `PipelineStatus`. The detached request makes no progress while a blocking stream runs, even if a
 KV disk would have kept the work of its turns. A prompt that is both too large to fit beside it and too long to backfill
 is still refused until it has ended.
+
+**Later.** Another tester showed that streams which block the reservation only together allowed no backfill. The limit now comes from the
+output after which the remaining streams fit: `test_streams_that_block_a_reservation_only_together_allow_a_backfill`.

@@ -65,12 +65,12 @@ def test_member_fails_its_health_check_while_its_group_cannot_add_a_replacement(
 
 def test_survivors_of_a_lost_majority_pass_while_no_replacement_has_started():
     with EntryCluster().start(entry_count=8) as cluster:
-        cluster.complete_requests(16)
+        cluster.create_groups(cluster.entries[0], [f"key-{index}" for index in range(48)])
         for entry in cluster.entries[:4]:
             entry.process.kill()
         cluster.world.run_for(15)
         assert cluster.sum_statistic("request_log_groups_blocked")
-        assert not any(entry.node.check_health() for entry in cluster.entries)
+        assert [entry.node.check_health() for entry in cluster.entries] == [None] * 4
 
 
 def test_loss_that_no_store_can_repair_takes_no_node_out_of_service():
