@@ -7,7 +7,6 @@ from stagewire.model.interface import SamplingParams
 from stagewire.node.relay_node import RelayNode
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.networks import (
     create_router,
     get_routes,
@@ -30,16 +29,13 @@ def create_cluster(config=SMALL_CONFIG):
 
 
 def verify_prompt(cluster, prompt_ids=None):
-    """The symptom is a prompt that is not served. A wrong token or an exception fails the test."""
     client = cluster.submit_request(prompt_ids, SamplingParams(max_tokens=8, ignore_eos=True))
     cluster.world.run_until(lambda: client.is_finished, 100)
     assert not cluster.find_actor_failures()
-    with expect_symptom():
-        assert (client.is_finished, client.stream.error_code) == (True, client.expected_error_code)
+    assert (client.is_finished, client.stream.error_code) == (True, client.expected_error_code)
     cluster.verify_completion()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a datagram from any peer selects UDP for all peers")
 @pytest.mark.parametrize("is_blocked_at_start", [True, False])
 def test_sites_stay_connected_without_udp_between_them(is_blocked_at_start):
     with create_cluster() as cluster:
@@ -50,12 +46,10 @@ def test_sites_stay_connected_without_udp_between_them(is_blocked_at_start):
         if is_blocked_at_start:
             cluster.start()
         cluster.world.run_for(120)
-        with expect_symptom():
-            assert deaths == []
+        assert deaths == []
         verify_prompt(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the reachability check tests only inbound datagrams")
 def test_stage_without_outbound_udp_stays_alive():
     with create_cluster() as cluster:
         cluster.start()
@@ -63,13 +57,11 @@ def test_stage_without_outbound_udp_stays_alive():
         deaths = record_false_deaths(cluster)
         cluster.start_stage()
         cluster.world.run_for(60)
-        with expect_symptom():
-            assert deaths == []
+        assert deaths == []
         cluster.find_holder(0, 1).process.kill()
         verify_prompt(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="one checker's failure never expires")
 def test_entry_nodes_are_reachable_after_one_router_dropped_new_connections():
     with create_cluster() as cluster:
         hide_hosts(cluster.network, STAGE_HOSTS)
@@ -87,11 +79,9 @@ def test_entry_nodes_are_reachable_after_one_router_dropped_new_connections():
             cluster.world.run_for(4)
         cluster.network.resolve_address = resolve_address
         cluster.world.run_for(90)
-        with expect_symptom():
-            assert [get_routes(entry).accepts_connections for entry in cluster.entries] == [True] * 3
+        assert [get_routes(entry).accepts_connections for entry in cluster.entries] == [True] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="neighbors neither check nor relay for each other")
 def test_spare_behind_a_router_without_hairpinning_serves_after_a_rolling_restart():
     with create_cluster() as cluster:
         router = create_router()
@@ -110,7 +100,6 @@ def test_spare_behind_a_router_without_hairpinning_serves_after_a_rolling_restar
         verify_prompt(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a circuit resends data that is only queued")
 def test_relayed_stages_serve_a_short_prompt_over_slow_uplinks():
     """Each hop carries 5 MB, which takes 10 s at 4 Mbit/s."""
     config = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, activation_bytes=2**16))
@@ -121,7 +110,6 @@ def test_relayed_stages_serve_a_short_prompt_over_slow_uplinks():
         verify_prompt(cluster, range(75))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only reachable entry nodes become learned seeds")
 def test_relays_rejoin_after_a_restart_although_the_seed_relays_were_replaced():
     def start_learning_relay(host, learned_seeds=()):
         process = cluster.world.start_process(host)
@@ -150,7 +138,6 @@ def test_relays_rejoin_after_a_restart_although_the_seed_relays_were_replaced():
         verify_prompt(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only a failed dial makes a node choose another relay")
 def test_stages_leave_relays_that_pass_only_small_packets():
     with create_cluster() as cluster:
         hide_hosts(cluster.network, STAGE_HOSTS)

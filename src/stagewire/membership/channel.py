@@ -74,13 +74,19 @@ class Channel:
     def decode_updates(self, gossip: Gossip) -> list[Update]:
         return [update for raw in gossip.updates if (update := self._decode_message(_UPDATE_DECODER, raw))]
 
-    def send_message(self, address: Address, recipient_id: NodeId | None, body: Body) -> None:
+    def send_message(self, address: Address, recipient_id: NodeId | None, body: Body, uses_link: bool = False) -> None:
+        """With `uses_link`, the message takes a TCP connection to `address` instead of its usual route."""
         if not self.is_open:
             return
         payload = msgspec.msgpack.encode(Datagram(recipient_id, body))
         self._counters["sent_datagrams"] += 1
         self._counters["sent_bytes"] += len(payload)
-        self.router.send_datagram(address, recipient_id, payload)
+        if uses_link:
+            self.router.send_link_datagram(address, recipient_id, payload)
+        elif recipient_id is not None and isinstance(body, Ack):
+            self.router.send_ack(address, recipient_id, payload)
+        else:
+            self.router.send_datagram(address, recipient_id, payload)
 
     def send_ping(
         self,
@@ -89,17 +95,19 @@ class Channel:
         callback: AckCallback | None = None,
         *,
         is_periodic: bool = False,
+        uses_link: bool = False,
     ) -> int:
         """Return the ping's sequence number. `callback` runs if the ack arrives before the ping expires."""
         self._sequence += 1
         now = self._environment.clock.now()
         self._pending_pings[self._sequence] = _PendingPing(now, self._period_index, callback, is_periodic)
-        self.send_message(address, recipient_id, Ping(self._sequence, self._get_view(recipient_id), is_periodic))
+        ping = Ping(self._sequence, self._get_view(recipient_id), is_periodic)
+        self.send_message(address, recipient_id, ping, uses_link)
         return self._sequence
 
-    def ping_seed(self, address: Address, callback: SeedAckCallback) -> None:
+    def ping_seed(self, address: Address, callback: SeedAckCallback, uses_link: bool = False) -> None:
         """`callback` runs for every ack, because one DNS name may stand for several nodes."""
-        sequence = self.send_ping(address, None)
+        sequence = self.send_ping(address, None, uses_link=uses_link)
         self._pending_pings[sequence] = self._pending_pings[sequence]._replace(seed_callback=callback)
 
     def send_ack(self, address: Address, recipient_id: NodeId, ping: Ping) -> None:
@@ -108,6 +116,7 @@ class Channel:
         self.send_message(address, recipient_id, ack)
 
     def handle_ack(self, sender_id: NodeId, sender_address: Address, ack: Ack) -> None:
+        self.router.record_ack(sender_id)
         ping = self._pending_pings.get(ack.sequence)
         if ping is None:
             return

@@ -6,13 +6,14 @@ from functools import partial
 from stagewire.membership.anti_entropy import AntiEntropy
 from stagewire.membership.channel import Channel
 from stagewire.membership.messages import Ack
-from stagewire.membership.records import MemberRecord, MemberStatus
+from stagewire.membership.records import RELAY_ROLE, MemberRecord, MemberStatus
 from stagewire.membership.table import MemberTable
 from stagewire.transport.interface import Address, Environment, NodeId
 
 MAX_DEAD_PEER_COUNT = 256
 MAX_SEED_PING_COUNT = 8
 MAX_LEARNED_SEED_COUNT = 32
+SEED_DIAL_DELAY_S = 3.0  # For which a member tries a silent seed with datagrams alone.
 
 
 class Discovery:
@@ -36,7 +37,7 @@ class Discovery:
             Address, NodeId
         ] = {}  # The node that last answered at each seed address, if possible a peer.
         self._seed_role = seed_role
-        self._learned_seeds: dict[Address, NodeId] = {}  # The last member with `seed_role` at each. Oldest first.
+        self._learned_seeds: dict[Address, NodeId] = {}  # The last member at each address. Oldest first.
         self._seed_alive_times = dict.fromkeys(self._seeds, environment.clock.now())
         self._dead_peers: dict[NodeId, Address] = {}  # Oldest first. Entries outlive the tombstones.
         table.subscribe(self._handle_change)
@@ -73,27 +74,40 @@ class Discovery:
         self._seed_alive_times |= dict.fromkeys(filter(self._is_seed_alive, self._seeds), now)
         should_ping_all = not self._anti_entropy.has_synced or random.random() * len(self._table.live_ids) < 1
         addresses = [address for address in self._seeds if should_ping_all or not self._is_seed_alive(address)]
-        for group in (addresses, self._list_fallback_seeds()):
+        fallback_seeds = self._list_fallback_seeds()
+        for group in (addresses, fallback_seeds):
             for address in random.sample(group, min(len(group), MAX_SEED_PING_COUNT)):
                 self._ping_seed(address)
+        silent_seeds = [
+            each for each in self.list_other_seeds() if now - self._seed_alive_times[each] > SEED_DIAL_DELAY_S
+        ]
+        if self._anti_entropy.has_synced and self._is_dial_due() and (silent_seeds := silent_seeds + fallback_seeds):
+            self._ping_seed(random.choice(silent_seeds), uses_link=True)
 
     def ping_dead_peer(self) -> None:
         """Ping one dead peer, preferably a recent one. The ping names it, so a recycled address joins nothing."""
         if self._dead_peers:
             index = int(len(self._dead_peers) * self._environment.random.random() ** 3)
             node_id, address = list(self._dead_peers.items())[-1 - index]
-            self._channel.send_ping(address, node_id, partial(self._sync_with_sender, address))
+            callback = partial(self._sync_with_sender, address)
+            self._channel.send_ping(address, node_id, callback)
+            if self._is_dial_due():
+                self._channel.send_ping(address, node_id, callback, uses_link=True)
 
     def handle_wrong_recipient(self, expected_id: NodeId, address: Address) -> None:
         self._dead_peers.pop(expected_id, None)
         if address in self._seeds or address in self._list_fallback_seeds():
             self._ping_seed(address)
 
+    def _is_dial_due(self) -> bool:
+        """A filter may drop only UDP. About one node of the cluster tries TCP in each round, whatever their number."""
+        return self._environment.random.random() * len(self._table.live_ids) < 1
+
     def _list_fallback_seeds(self) -> list[Address]:
-        """Return where members with `seed_role` have stopped, unless a seed and such a member are both alive."""
-        addresses = [address for address, node_id in self._learned_seeds.items() if node_id not in self._table.live_ids]
-        if len(addresses) < len(self._learned_seeds) and any(map(self._is_seed_alive, self._seeds)):
+        """Return where learned seeds have stopped, unless a seed and a member with `seed_role` are both alive."""
+        if self._list_seed_role_members() and any(map(self._is_seed_alive, self._seeds)):
             return []
+        addresses = [address for address, node_id in self._learned_seeds.items() if node_id not in self._table.live_ids]
         return [address for address in addresses if address not in self._seeds]
 
     def _record_seed_ack(self, address: Address, sender_id: NodeId) -> None:
@@ -114,8 +128,8 @@ class Discovery:
         record = self._table.records.get(self._seed_ids.get(address, ""))
         return record is not None and record.status is MemberStatus.ALIVE
 
-    def _ping_seed(self, address: Address) -> None:
-        self._channel.ping_seed(address, partial(self._handle_seed_ack, address))
+    def _ping_seed(self, address: Address, uses_link: bool = False) -> None:
+        self._channel.ping_seed(address, partial(self._handle_seed_ack, address), uses_link)
 
     def _handle_seed_ack(self, address: Address, sender_id: NodeId, sender_address: Address, ack: Ack) -> None:
         if address in self._seeds:
@@ -127,17 +141,28 @@ class Discovery:
     def _sync_with_sender(self, address: Address, sender_id: NodeId, _ack: Ack) -> None:
         self._anti_entropy.start_sync(address, sender_id)
 
+    def _list_seed_role_members(self) -> list[MemberRecord]:
+        return [record for record in self._table.records_by_role.get(self._seed_role, {}).values() if record.is_live]
+
+    def _learn_seed(self, record: MemberRecord) -> None:
+        if record.routes.accepts_connections:
+            seeds = self._learned_seeds
+            seeds.pop(record.address, None)
+            seeds[record.address] = record.node_id
+            if len(seeds) > MAX_LEARNED_SEED_COUNT:  # The oldest that has stopped.
+                del seeds[min(seeds, key=lambda address: self._table.get_live_peer(seeds[address]) is not None)]
+
     def _handle_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if new is None:
             return
         self._dead_peers.pop(new.node_id, None)
-        is_seed = new.role == self._seed_role and new.routes.accepts_connections
-        if is_seed and (new.is_live or self._learned_seeds.get(new.address) == new.node_id):
-            self._learned_seeds.pop(new.address, None)
-            self._learned_seeds[new.address] = new.node_id
-            if len(self._learned_seeds) > MAX_LEARNED_SEED_COUNT:  # The oldest that has stopped.
-                seeds = self._learned_seeds
-                del seeds[min(seeds, key=lambda address: seeds[address] in self._table.live_ids)]
+        is_learned = self._learned_seeds.get(new.address) == new.node_id
+        if is_learned or (new.is_live and new.role in (self._seed_role, RELAY_ROLE)):
+            self._learn_seed(new)
+        if new.routes.relay_ids and not any(each.routes.accepts_connections for each in self._list_seed_role_members()):
+            for node_id in new.routes.relay_ids:  # They may be stages.
+                if (relay := self._table.records.get(node_id)) and relay.is_live:
+                    self._learn_seed(relay)
         for address in self._seeds:
             if address == new.address or self._seed_ids.get(address) == new.node_id:
                 self._seed_alive_times[address] = self._environment.clock.now()

@@ -27,6 +27,7 @@ class _Probe:
     target: MemberRecord
     sequence: int
     timer: ReplyTimer
+    is_periodic: bool
     port_check: Timer | None = None
     is_indirect: bool = False
     is_port_open: bool = False
@@ -153,7 +154,7 @@ class Prober:
         bound_s = self._channel.get_round_trip_bound_s(node_id)
         timeout_s = compute_probe_timeout(self._settings, bound_s, self._awareness.local_health_multiplier)
         timer = ReplyTimer(self._awareness, min(timeout_s, max_timeout_s), lambda: self._start_indirect_phase(probe))
-        probe = self._probes[node_id] = _Probe(target, sequence, timer)
+        probe = self._probes[node_id] = _Probe(target, sequence, timer, is_periodic)
         return probe
 
     def _check_port(self, probe: _Probe) -> None:
@@ -179,7 +180,8 @@ class Prober:
             max((channel.get_round_trip_bound_s(relay.node_id) for relay in relays), default=0.0),
             self._awareness.local_health_multiplier,
         )
-        channel.send_ping(target.address, target.node_id)
+        if not self._ping_on_link(probe):
+            channel.send_ping(target.address, target.node_id)
         request = PingRequest(probe.sequence, target.node_id, target.address, network_timeout_s / 2)
         for relay in relays:
             channel.send_message(relay.address, relay.node_id, request)
@@ -189,8 +191,16 @@ class Prober:
         callback = partial(self._handle_network_timeout, probe, process_timeout_s - network_timeout_s)
         probe.timer = ReplyTimer(self._awareness, network_timeout_s, callback)
 
+    def _ping_on_link(self, probe: _Probe) -> bool:
+        """A filter may drop only UDP. Return whether a ping was sent. The probe's timeouts do not wait for the link."""
+        target, on_ack = probe.target, self._on_ack if probe.is_periodic else None
+        if is_started := self._channel.router.start_fallback(target.node_id, probe.is_port_open):
+            self._channel.send_ping(target.address, target.node_id, on_ack, is_periodic=probe.is_periodic)
+        return is_started
+
     def _handle_network_timeout(self, probe: _Probe, remaining_s: float) -> None:
         if probe.is_port_open or not self._settings.checks_ports:
+            self._ping_on_link(probe)
             probe.timer = ReplyTimer(self._awareness, remaining_s, partial(self._fail_probe, probe, False))
         else:
             self._fail_probe(probe, True)

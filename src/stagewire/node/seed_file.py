@@ -1,4 +1,4 @@
-"""Keeps the addresses of the entry nodes on disk, for a restart after all configured seeds have gone."""
+"""Keeps the addresses of the entry nodes and relays on disk, for a restart after all configured seeds have gone."""
 
 import contextlib
 import os

@@ -1,6 +1,8 @@
 """A link: standing connections between two nodes, which either end uses, whichever dialed."""
 
+import math
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
@@ -18,7 +20,15 @@ from stagewire.membership.routing.messages import (
     decode_message,
     encode_message,
 )
-from stagewire.transport.interface import Address, Buffer, CloseReason, Connection, Environment, NodeId
+from stagewire.transport.interface import (
+    FULL_PACKET_PADDING,
+    Address,
+    Buffer,
+    CloseReason,
+    Connection,
+    Environment,
+    NodeId,
+)
 
 LINK_SERVICE = "link"
 # Timeouts count ticks instead of reading the clock, so a pause of this process makes no peer appear silent.
@@ -42,6 +52,8 @@ class LinkOwner(Protocol):
 
     def record_round_trip(self, node_id: NodeId, sample_s: float) -> None: ...
 
+    def record_packet_size_result(self, node_id: NodeId, drops_large_packets: bool) -> None: ...
+
     def handle_loss(self, link: "Link") -> None:
         """One of the bulk connections has closed."""
 
@@ -57,16 +69,22 @@ class Link:
     def __init__(self, owner: LinkOwner, dial_address: Address | None) -> None:
         self.dial_address = dial_address
         self.welcome: Welcome | None = None
-        self.bulk = BulkConnections(self.handle_frame, partial(owner.handle_loss, self))
+        self.bulk = BulkConnections(self.handle_frame, self._handle_bulk_loss)
         self.is_used = False  # For more than a check of reachability.
         self.is_open = True
+        self.is_dial_blocked = False  # This node's last attempt to open a further connection to the peer has failed.
         self.round_trip_s = DEFAULT_ROUND_TRIP_S
+        self.fallback_received_at = -math.inf  # The time of the last `LinkDatagram` with `is_fallback`.
+        self.bulk_acknowledged_at = -math.inf  # When a circuit's peer last acknowledged a large segment of this link.
         self._owner = owner
         self._clock = owner.environment.clock
         self.received_at = self._clock.now()
         self._age_s = self._silence_s = self._idle_s = 0.0
         self._active_until_s = self._next_ping_s = self._next_bulk_dial_s = 0.0  # Values of `_age_s`.
-        self._pings: deque[tuple[float, float]] = deque()  # The age and the time of each unanswered ping.
+        self._next_port_check_s = self._next_padded_ping_s = 0.0
+        self._padded_ping_s: float | None = None  # Of the one that is unanswered.
+        # The age, the time and the callback of each unanswered ping.
+        self._pings: deque[tuple[float, float, Callable[[], None] | None]] = deque()
 
     @property
     def peer_id(self) -> NodeId:
@@ -98,6 +116,28 @@ class Link:
         if self._age_s >= self._next_ping_s:
             self._send_ping()
 
+    def check_large_packets(self) -> None:
+        """Keep testing that full-size packets pass in both directions. Handshakes and other pings need none."""
+        is_due = self._padded_ping_s is None and self._age_s >= self._next_padded_ping_s
+        if is_due and (self.bulk.established or self.bulk.has_failed_dial):
+            self._padded_ping_s, self._next_padded_ping_s = self._age_s, self._age_s + PING_INTERVAL_S
+            self._send_padded_probe(LinkPing(is_bulk=True))
+
+    def request_pong(self, callback: Callable[[], None]) -> None:
+        """Run `callback` after one round trip, unless the link closes first."""
+        self._send_ping(callback)
+
+    def recheck_port(self, address: Address) -> None:
+        """Reset `is_dial_blocked` if `address` accepts a connection."""
+
+        def handle_result(is_open: bool) -> None:
+            self.is_dial_blocked &= not is_open
+
+        if self._age_s >= self._next_port_check_s:
+            self._next_port_check_s = self._age_s + PING_INTERVAL_S
+            port_check = self._owner.environment.network.check_port(address, handle_result)
+            self._clock.call_later(PING_INTERVAL_S, port_check.cancel)
+
     def run_tick(self) -> None:
         self._age_s += TICK_S
         self._silence_s += TICK_S
@@ -128,14 +168,22 @@ class Link:
         previous_time, self.received_at = self.received_at, self._clock.now()
         self._silence_s = self._idle_s = 0.0
         match message:
+            case LinkPing() if payload:
+                self._send_padded_probe(LinkPong(is_bulk=True))
+            case LinkPong() if payload:
+                self._padded_ping_s = None
+                self._owner.record_packet_size_result(self.peer_id, False)
             case LinkPing():
                 self._send_probe(LinkPong(message.is_bulk))
             case RequestBulk() if not self.bulk.has_failed_dial:
                 self._open_bulk_connections(message.connection_count)
             case LinkPong() if self._pings and not message.is_bulk:
-                sample_s = self.received_at - self._pings.popleft()[1]
+                _, sent_at, callback = self._pings.popleft()
+                sample_s = self.received_at - sent_at
                 self.round_trip_s += (sample_s - self.round_trip_s) / 8
                 self._owner.record_round_trip(self.peer_id, sample_s)
+                if callback:
+                    callback()
             case Welcome() if self.welcome is None:
                 self.welcome, self.round_trip_s = message, (self.received_at - previous_time) / 3  # The handshake.
                 self._owner.handle_welcome(self)
@@ -153,6 +201,19 @@ class Link:
         elif self.bulk.established:
             self.bulk.established[0].send_frame(encode_message(message))
 
+    def _send_padded_probe(self, message: LinkPing | LinkPong) -> None:
+        next(iter(self.bulk.established), self.connection).send_frame(encode_message(message), FULL_PACKET_PADDING)
+
+    def _handle_bulk_loss(self) -> None:
+        self._fail_padded_ping()
+        self._owner.handle_loss(self)
+
+    def _fail_padded_ping(self) -> None:
+        """A ping may wait in a queue for long, so it fails only once TCP has given up a connection."""
+        if self._padded_ping_s is not None and self._age_s - self._padded_ping_s > PING_INTERVAL_S:
+            self._owner.record_packet_size_result(self.peer_id, True)
+        self._padded_ping_s = None
+
     def _open_bulk_connections(self, count: int) -> None:
         if self.welcome is None or not self.is_open:
             return
@@ -163,10 +224,10 @@ class Link:
         elif count > len(self.bulk.established):
             self.send_message(RequestBulk(count))
 
-    def _send_ping(self) -> None:
+    def _send_ping(self, callback: Callable[[], None] | None = None) -> None:
         self._next_ping_s = self._age_s + PING_INTERVAL_S
         if len(self._pings) * TICK_S < IDLE_TIMEOUT_S:
-            self._pings.append((self._age_s, self._clock.now()))
+            self._pings.append((self._age_s, self._clock.now(), callback))
             self.send_message(LinkPing())
 
     def _remove(self, reason: CloseReason | None) -> None:
@@ -177,4 +238,5 @@ class Link:
             else:
                 self.connection.close()
             self.bulk.close()
+            self._fail_padded_ping()
             self._owner.remove_link(self, reason)

@@ -35,6 +35,7 @@ class PeerHistory:
     redial_interval_s: float = MIN_REDIAL_INTERVAL_S
     next_dial_at: float = float("-inf")
     min_round_trip_s: float | None = None
+    drops_large_packets: bool = False  # The last padded ping got no answer.
 
 
 class LinkTable:
@@ -106,6 +107,9 @@ class LinkTable:
     def record_round_trip(self, node_id: NodeId, sample_s: float) -> None:
         history = self._store_history(node_id)
         history.min_round_trip_s = min(sample_s, history.min_round_trip_s or sample_s)
+
+    def record_packet_size_result(self, node_id: NodeId, drops_large_packets: bool) -> None:
+        self._store_history(node_id).drops_large_packets = drops_large_packets
 
     def handle_loss(self, link: Link) -> None:
         self._handle_change(link.peer_id, True)

@@ -32,6 +32,8 @@ class RequestBulk(_Tagged, tag=10):
 
 
 class LinkPing(_Tagged, tag=2):
+    """The answer to a ping with a payload has one too."""
+
     is_bulk: bool = False  # It and its answer use a bulk connection.
 
 
@@ -46,12 +48,15 @@ class Goodbye(_Tagged, tag=4):
 class CheckRequest(_Tagged, tag=5):
     """Asks the recipient to send datagrams and to open a connection to the sender's advertised address."""
 
-    timeout_s: float
     address: Address  # The recipient may have dialed the link at another one.
+    has_mapped_port: bool
 
 
 class CheckResult(_Tagged, tag=6):
     failure: str | None  # The `CloseReason` of the connection.
+    is_conclusive: bool = True  # False if the link was as slow as the connection.
+    is_port_open: bool = False
+    is_neighbor: bool = False  # Both nodes are behind one router, so nothing was tried.
 
 
 class NoRoute(_Tagged, tag=7):
@@ -72,14 +77,17 @@ class LinkDatagram(Packet, tag=8):
     source_address: Address
     number: int  # Equal in the copies that pass through different relays.
     payload: bytes
+    is_fallback: bool = False  # UDP has failed between the two nodes, so the recipient should use this link too.
 
 
 class SegmentKind(enum.IntEnum):
     DATA = 0
     KEEPALIVE = 1
     FINISH = 2
-    ACK = 3  # This kind and the next have no index.
+    ACK = 3  # This kind and the later ones have no index.
     RESET = 4
+    LOSS_ACK = 5  # A resent segment has arrived before its first transmission.
+    DELAY_ACK = 6  # A first transmission has arrived after its resent copy.
 
 
 class Segment(Packet, tag=9):
@@ -89,6 +97,7 @@ class Segment(Packet, tag=9):
     kind: SegmentKind
     index: int
     received_count: int  # Acknowledges the segments with lower indexes.
+    is_resent: bool = False
 
 
 LinkMessage = (

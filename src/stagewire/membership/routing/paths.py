@@ -66,6 +66,7 @@ class PathTable:
             if link := self._links.get_link(hop_id):
                 ranks[hop_id] = (
                     not link.is_responsive,
+                    hop_id != peer_id and self._links.get_history(hop_id).drops_large_packets,
                     paths[hop_id].failed_at if self.is_failing(peer_id, hop_id) else -math.inf,
                     hop_id != peer_id,
                     hop_id not in peer_relay_ids,  # The peer may have no link yet to a new relay of this node.

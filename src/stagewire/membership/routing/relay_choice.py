@@ -6,7 +6,7 @@ from collections import Counter
 from stagewire.membership.records import MemberRecord
 from stagewire.membership.routing.links import LinkTable
 from stagewire.membership.routing.paths import PathTable, compute_pair_hash
-from stagewire.membership.routing.topology import is_behind_same_router
+from stagewire.membership.routing.topology import is_behind_same_router, list_link_addresses
 from stagewire.membership.table import MemberTable
 from stagewire.transport.interface import NodeId
 
@@ -26,6 +26,7 @@ class RelayChooser:
         self._paths = paths
         self._neighbor_ids: set[NodeId] = set()  # The live peers behind this node's router.
         self._preferred_ids: list[NodeId] = []
+        self._impaired_ids: list[NodeId] = []  # The relays that drop large packets. They are tested until they pass.
 
     @property
     def needs_relays(self) -> bool:
@@ -50,11 +51,15 @@ class RelayChooser:
     def update_preferences(self) -> None:
         """Rendezvous hashing spreads the nodes over the nearest and cheapest relays of the pool."""
         if not self.needs_relays:
-            self._preferred_ids = []
+            self._preferred_ids, self._impaired_ids = [], []
             return
         local_record, paths = self._table.local_record, self._paths
         candidates = [peer for each in self._table.live_ids if (peer := self._table.get_live_peer(each))]
         candidates = [peer for peer in candidates if self._can_relay(peer)]
+        candidates = [peer for peer in candidates if peer.node_id not in self._neighbor_ids] or candidates
+        impaired = [peer for peer in candidates if self._links.get_history(peer.node_id).drops_large_packets]
+        self._impaired_ids = [peer.node_id for peer in impaired]
+        candidates = [peer for peer in candidates if peer.node_id not in self._impaired_ids] or impaired
         candidates.sort(key=lambda peer: (paths.get_relay_cost(peer), peer.site != local_record.site, peer.node_id))
         pool = candidates[: max(MIN_POOL_SIZE, math.ceil(self.user_counts.total() / USERS_PER_RELAY))]
         distant_ids = paths.find_distant_relays(peer.node_id for peer in pool)
@@ -76,17 +81,17 @@ class RelayChooser:
 
     def keep_links(self, relay_ids: tuple[NodeId, ...] = ()) -> None:
         """`relay_ids` defaults to all that are in use or preferred."""
-        for relay_id in relay_ids or (*self.user_counts, *self._preferred_ids):
+        for relay_id in relay_ids or (*self.user_counts, *self._preferred_ids, *self._impaired_ids):
             if relay := self._table.get_live_peer(relay_id):
-                addresses = [relay.address]
-                if is_behind_same_router(self._table.local_record, relay):
-                    addresses += relay.routes.alternative_addresses
+                addresses = list_link_addresses(self._table.local_record, relay)
                 self._links.dial_peer(relay_id, addresses, MAX_REDIAL_INTERVAL_S)
             if link := self._links.get_link(relay_id):
                 link.keep_open()
+                if relay_id in self._preferred_ids or relay_id in self._impaired_ids:
+                    link.check_large_packets()
 
     def _can_relay(self, peer: MemberRecord) -> bool:
-        if not (peer.routes.is_relay and peer.routes.accepts_connections) or peer.node_id in self._neighbor_ids:
+        if not (peer.routes.is_relay and peer.routes.accepts_connections):
             return False
         history = self._links.get_history(peer.node_id)
         return history.failure is None or self._links.environment.clock.now() > history.next_dial_at + RETRY_DELAY_S

@@ -8,13 +8,21 @@ from msgspec.structs import replace
 from stagewire.membership.records import MemberRecord, Routes
 from stagewire.membership.routing import messages
 from stagewire.membership.routing.circuit import CircuitTable
+from stagewire.membership.routing.datagram_fallback import DatagramFallback
 from stagewire.membership.routing.link import TICK_S, Link
 from stagewire.membership.routing.links import LinkTable
 from stagewire.membership.routing.paths import PathTable
-from stagewire.membership.routing.reachability import CHECK_DATAGRAM, PeerCheck, ReachabilityChecker, Verdict
+from stagewire.membership.routing.peer_check import CHECK_DATAGRAM, PeerCheck
+from stagewire.membership.routing.reachability import ReachabilityChecker, Verdict
 from stagewire.membership.routing.relay import Relay
 from stagewire.membership.routing.relay_choice import RELAY_COUNT, RelayChooser
-from stagewire.membership.routing.topology import can_dial, can_send_datagrams, list_candidate_addresses
+from stagewire.membership.routing.topology import (
+    can_dial,
+    can_send_datagrams,
+    has_same_host,
+    list_candidate_addresses,
+    list_link_addresses,
+)
 from stagewire.membership.settings import MembershipSettings
 from stagewire.membership.table import MemberTable
 from stagewire.transport.interface import (
@@ -62,7 +70,10 @@ class Router:
         self._datagram_handler: DatagramHandler = lambda sender_id, address, payload: None
         self._datagram_numbers = itertools.count()
         self._recent_datagrams: dict[tuple[NodeId, int], None] = {}
-        self._is_datagram_from_link = False
+        self._fallback = DatagramFallback(table, self.links)
+        self._datagram_link: Link | None = None  # That of the datagram which is being handled.
+        self._isolation_timeout_s = settings.isolation_timeout_s
+        self._udp_received_at = environment.clock.now()
         self._direct_peer_ids: dict[NodeId, None] = {}  # The peers to which a link may give a better route.
         self._started_at = environment.clock.now()
         self._timer: Timer | None = None
@@ -80,6 +91,7 @@ class Router:
     def stop(self) -> None:
         """Links stay open until the network closes, so that the last frames of the circuits are delivered."""
         self._is_running = False
+        self._fallback.log.flush()
         if self._timer is not None:
             self._timer.cancel()
 
@@ -93,9 +105,12 @@ class Router:
         self._try_direct_link(node_id)
         # The address of a seed may stand for several nodes.
         own_addresses = (address, *peer.routes.alternative_addresses) if peer else (address,)
-        if link is not None and link.dial_address in own_addresses and link.is_responsive:
+        if blocked_links := [each for each in self.links.list_links(node_id) if each.is_dial_blocked]:
+            for each in blocked_links:
+                each.recheck_port(address)
+        elif link is not None and link.dial_address in own_addresses and link.is_responsive:
             return self._network.connect(link.dial_address, node_id, service, handler)
-        if can_dial(self._table.local_record, peer) if peer else not self._paths.list_hops(node_id):
+        elif can_dial(self._table.local_record, peer) if peer else not self._paths.list_hops(node_id):
             return self._network.connect(address, node_id, service, handler)
         self._schedule_tick()
         return self._circuits.open_circuit(address, node_id, service, handler)
@@ -118,16 +133,50 @@ class Router:
         peer, local_record = self._table.records.get(node_id), self._table.local_record
         if peer is not None and can_send_datagrams(local_record, peer):
             self._network.send_datagram(address, payload)
+            if node_id in self._fallback.peer_ids:
+                self._send_fallback_datagram(address, node_id, payload)
+            elif link := self._fallback.find_requested_link(node_id):
+                self._send_on_links([link], node_id, payload)
             return
         links = [link for each in self._paths.list_hops(node_id) if (link := self.links.get_link(each))]
         is_direct = bool(links) and links[0].peer_id == node_id
         if peer is None and not is_direct:
             self._network.send_datagram(address, payload)
         elif peer is not None and not links and peer.routes.accepts_connections:
-            link = self.links.dial_peer(node_id, [address], MAX_DATAGRAM_REDIAL_INTERVAL_S)
+            link = self.links.dial_peer(
+                node_id, list_link_addresses(local_record, peer), MAX_DATAGRAM_REDIAL_INTERVAL_S
+            )
             links = [link] if link else []
         # Each datagram passes through two relays, so that the failure of one loses no probe.
         self._send_on_links(links[: 1 if is_direct else RELAY_COUNT], node_id, payload)
+
+    def send_ack(self, address: Address, node_id: NodeId, payload: bytes) -> None:
+        """Answer the datagram that is being handled. If it came on a direct link, UDP is not used."""
+        if (link := self._datagram_link) and link.peer_id == node_id:
+            self._send_on_links([link], node_id, payload)
+        else:
+            self.send_datagram(address, node_id, payload)
+
+    def send_link_datagram(self, address: Address, node_id: NodeId | None, payload: bytes) -> None:
+        """Like `send_datagram`, but on a link to `address`, for a dead peer or a seed that answers no datagram."""
+        if node_id is None:
+            if link := self.links.dial_seed(address):
+                self._send_on_links([link], "", payload, is_fallback=True)
+        elif (peer := self._table.records.get(node_id)) is None or peer.routes.accepts_connections:
+            self._send_fallback_datagram(address, node_id, payload)
+
+    def start_fallback(self, node_id: NodeId, is_port_open: bool) -> bool:
+        """Handle a ping that got no ack. Return whether the datagrams to the peer use a link from now on."""
+        peer = self._table.get_live_peer(node_id)
+        if peer is None or not (is_port_open or self._fallback.has_seen_filter):
+            return False
+        return can_send_datagrams(self._table.local_record, peer) and self._fallback.add_peer(peer)
+
+    def record_ack(self, node_id: NodeId) -> None:
+        """The datagram that is being handled answers a ping."""
+        self._fallback.record_ack(node_id, self._datagram_link is not None)
+        if node_id in self._fallback.peer_ids:
+            self._check_udp_silence()
 
     def repeat_check(self, checker_id: NodeId | None = None) -> None:
         """Check this node's address again, because the network may have begun to drop datagrams or connections."""
@@ -135,7 +184,7 @@ class Router:
         self._schedule_tick()
 
     def get_datagram_wait_s(self) -> float:
-        return 0.0 if self._is_datagram_from_link else self._network.get_datagram_wait_s()
+        return 0.0 if self._datagram_link else self._network.get_datagram_wait_s()
 
     def get_statistics(self) -> dict[str, float]:
         circuits = self._circuits.list_circuits()
@@ -156,9 +205,13 @@ class Router:
         if needs_link and (link := self.links.dial_seed(address)):
             self._send_on_links([link], "", payload)
 
-    def _send_on_links(self, links: list[Link], node_id: NodeId, payload: bytes) -> None:
-        number = next(self._datagram_numbers)
-        datagram = messages.LinkDatagram(self._environment.node_id, node_id, self._network.address, number, payload)
+    def _send_fallback_datagram(self, address: Address, node_id: NodeId, payload: bytes) -> None:
+        if link := self.links.dial_peer(node_id, [address], MAX_DATAGRAM_REDIAL_INTERVAL_S):
+            self._send_on_links([link], node_id, payload, is_fallback=True)
+
+    def _send_on_links(self, links: list[Link], node_id: NodeId, payload: bytes, is_fallback: bool = False) -> None:
+        source_id, number = self._environment.node_id, next(self._datagram_numbers)
+        datagram = messages.LinkDatagram(source_id, node_id, self._network.address, number, payload, is_fallback)
         for link in links:
             if link.connection.get_buffered_bytes() < MAX_DATAGRAM_BACKLOG_BYTES:
                 link.send_message(datagram)
@@ -167,7 +220,7 @@ class Router:
         if payload == CHECK_DATAGRAM:
             self.checker.handle_datagram(sender_id)
         else:
-            self._is_datagram_from_link = False
+            self._udp_received_at = self._environment.clock.now()
             self._datagram_handler(sender_id, sender_address, payload)
 
     def _handle_message(self, link: Link, message: messages.LinkMessage, payload: memoryview | None) -> None:
@@ -177,7 +230,11 @@ class Router:
             case messages.NoRoute():
                 self._circuits.handle_missing_route(message.destination_id, link.peer_id, message.was_reset)
             case messages.CheckRequest():
-                PeerCheck(self._environment, link, message)
+                is_mapped = message.has_mapped_port and self._network.alternative_addresses
+                if is_mapped and has_same_host(message.address, self._network.address):
+                    link.send_message(messages.CheckResult(None, is_neighbor=True))
+                else:
+                    PeerCheck(self._environment, link, message)
             case messages.CheckResult():
                 self.checker.handle_result(link, message)
 
@@ -197,8 +254,19 @@ class Router:
             self._recent_datagrams[key] = None
             if len(self._recent_datagrams) > MAX_RECENT_DATAGRAM_COUNT:
                 del self._recent_datagrams[next(iter(self._recent_datagrams))]
-            self._is_datagram_from_link = True
-            self._datagram_handler(packet.source_id, packet.source_address, packet.payload)
+            if packet.is_fallback:
+                link.fallback_received_at = self._environment.clock.now()
+                self._check_udp_silence()
+            self._datagram_link = link
+            try:
+                self._datagram_handler(packet.source_id, packet.source_address, packet.payload)
+            finally:
+                self._datagram_link = None
+
+    def _check_udp_silence(self) -> None:
+        """If no peer's UDP arrives, two relays cost less than a link to each peer."""
+        if self._environment.clock.now() - self._udp_received_at > self._isolation_timeout_s:
+            self.repeat_check()
 
     def _try_direct_link(self, node_id: NodeId) -> None:
         """Both ends of a circuit call this, so it becomes direct if either can dial."""
@@ -246,6 +314,8 @@ class Router:
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         self._chooser.handle_member_change(old, new)
+        if old and not (new and new.is_live):
+            self._fallback.peer_ids.pop(old.node_id, None)
         if old and new and old.routes.accepts_connections and not new.routes.accepts_connections:
             # `connect` takes an open link as proof that its address can be dialed.
             for link in [link for link in self.links.list_links(new.node_id) if link.dial_address == new.address]:

@@ -5,10 +5,14 @@ from stagewire.transport.address import is_private_address, parse_address
 from stagewire.transport.interface import Address
 
 
+def has_same_host(first: Address, second: Address) -> bool:
+    return parse_address(first)[0] == parse_address(second)[0]
+
+
 def is_behind_same_router(first: MemberRecord, second: MemberRecord) -> bool:
     """A node reaches the mapped port of another behind its own router only if that supports hairpinning."""
     if first.routes.alternative_addresses and second.routes.alternative_addresses:
-        return parse_address(first.address)[0] == parse_address(second.address)[0]
+        return has_same_host(first.address, second.address)
     mapped, other = (first, second) if first.routes.alternative_addresses else (second, first)
     if not (mapped.routes.alternative_addresses and other.routes.gateway_host) or other.routes.accepts_connections:
         return False
@@ -28,6 +32,12 @@ def can_dial(dialer: MemberRecord, recipient: MemberRecord) -> bool:
     if not recipient.routes.accepts_connections or is_behind_same_router(dialer, recipient):
         return False
     return dialer.routes.accepts_connections or not is_private_address(recipient.address)
+
+
+def list_link_addresses(dialer: MemberRecord, recipient: MemberRecord) -> list[Address]:
+    """Return the addresses at which `dialer` opens a link to a `recipient` that accepts connections."""
+    is_neighbor = is_behind_same_router(dialer, recipient)
+    return [recipient.address, *(recipient.routes.alternative_addresses if is_neighbor else ())]
 
 
 def list_candidate_addresses(dialer: MemberRecord, recipient: MemberRecord) -> list[Address]:

@@ -151,7 +151,7 @@ class SimulatedConnection:
             return
         host = address.rpartition(":")[0]
         forward, backward = network.get_conditions(endpoint.host, host), network.get_conditions(host, endpoint.host)
-        is_lost = forward.loss_rate > 0 and network.random.random() < forward.loss_rate
+        is_lost = forward.blocks_dials or (forward.loss_rate > 0 and network.random.random() < forward.loss_rate)
         if is_lost or forward.blocks_tcp or backward.blocks_tcp or address in network.silent_addresses:
             self._scheduler.schedule(now + backoff_s, None, self._send_syn, (2 * backoff_s, deadline))
             return

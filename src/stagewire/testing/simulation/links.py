@@ -21,10 +21,11 @@ class LinkConditions:
     payload_bytes_per_s: float = float("inf")  # Shared by all of the sender's connections.
     blocks_payloads: bool = False  # As in a path MTU black hole. Later frames of that connection wait too.
     rejects_tcp: bool = False  # A firewall answers every segment with a reset.
+    blocks_dials: bool = False  # A firewall drops each SYN. Established connections and the other direction work.
 
     @property
     def is_cut(self) -> bool:
-        return self.blocks_tcp or self.blocks_udp or self.blocks_payloads or self.rejects_tcp
+        return self.blocks_tcp or self.blocks_udp or self.blocks_payloads or self.rejects_tcp or self.blocks_dials
 
     def combine_with(self, other: "LinkConditions") -> "LinkConditions":
         return LinkConditions(
@@ -38,6 +39,7 @@ class LinkConditions:
             min(self.payload_bytes_per_s, other.payload_bytes_per_s),
             self.blocks_payloads or other.blocks_payloads,
             self.rejects_tcp or other.rejects_tcp,
+            self.blocks_dials or other.blocks_dials,
         )
 
 
