@@ -20,7 +20,12 @@ from stagewire.transport.interface import (
 )
 from stagewire.transport.key_proofs import KeyProofs
 from stagewire.transport.protocol import ProtocolError, RejectionReason
-from stagewire.transport.sockets import configure_stream_socket, duplicate_with_timestamps, receive_with_wait
+from stagewire.transport.sockets import (
+    configure_stream_socket,
+    duplicate_with_timestamps,
+    read_send_queue_bytes,
+    receive_with_wait,
+)
 from stagewire.transport.tls import TlsSession
 
 HANDSHAKE_TIMEOUT_S = 6.0  # Three round trips of 400 ms, and time for several retransmissions.
@@ -92,6 +97,11 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
 
     def get_buffered_bytes(self) -> int:
         return self._queued_bytes + (0 if self._transport is None else self._transport.get_write_buffer_size())
+
+    def get_unacknowledged_bytes(self) -> int:
+        if self._transport is None or self._transport.is_closing():
+            return self.get_buffered_bytes()
+        return self.get_buffered_bytes() + read_send_queue_bytes(self._transport.get_extra_info("socket").fileno())
 
     def set_pulled(self, is_pulled: bool) -> None:
         transport = self._transport

@@ -67,6 +67,9 @@ class Circuit:
     def get_buffered_bytes(self) -> int:
         return self._queued_bytes + self.stream.unsent_bytes
 
+    def get_unacknowledged_bytes(self) -> int:
+        return self.get_buffered_bytes() + self.stream.unacknowledged_bytes
+
     def set_pulled(self, is_pulled: bool) -> None:
         """Its link also carries other circuits, so its frames are always delivered as they arrive."""
 

@@ -1,10 +1,10 @@
 """A link: standing connections between two nodes, which either end uses, whichever dialed."""
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -43,6 +43,14 @@ SILENCE_TIMEOUT_S = 0.3  # Plus one round trip. A mistake costs only a retransmi
 DEFAULT_ROUND_TRIP_S = 0.4
 
 
+class SendPosition(NamedTuple):
+    """Where a large segment ends among the large segments of its connection."""
+
+    link: "Link"
+    connection: Connection
+    offset: int
+
+
 class LinkOwner(Protocol):
     environment: Environment
 
@@ -76,6 +84,7 @@ class Link:
         self.round_trip_s = DEFAULT_ROUND_TRIP_S
         self.fallback_received_at = -math.inf  # The time of the last `LinkDatagram` with `is_fallback`.
         self.bulk_acknowledged_at = -math.inf  # When a circuit's peer last acknowledged a large segment of this link.
+        self._sent_bytes: Counter[Connection] = Counter()  # Of large segments.
         self._owner = owner
         self._clock = owner.environment.clock
         self.received_at = self._clock.now()
@@ -95,14 +104,21 @@ class Link:
         waited_s = self._age_s - self._pings[0][0] if self._pings else 0.0
         return self._silence_s <= SILENCE_TIMEOUT_S or waited_s <= self.round_trip_s + SILENCE_TIMEOUT_S
 
-    def send_message(self, message: LinkMessage, payload: Buffer | None = None) -> None:
+    def send_message(self, message: LinkMessage, payload: Buffer | None = None) -> SendPosition | None:
         self._idle_s = 0.0
-        connection = None
-        if payload is not None and len(payload) >= MIN_BULK_BYTES and type(message) is Segment:
-            connection = self.bulk.choose_connection(
-                (message.source_id, message.destination_id, message.circuit_number)
-            )
-        (connection or self.connection).send_frame(encode_message(message), payload)
+        if payload is None or len(payload) < MIN_BULK_BYTES or type(message) is not Segment:
+            self.connection.send_frame(encode_message(message), payload)
+            return None
+        flow = message.source_id, message.destination_id, message.circuit_number
+        connection = self.bulk.choose_connection(flow) or self.connection
+        connection.send_frame(encode_message(message), payload)
+        self._sent_bytes[connection] += len(payload)
+        return SendPosition(self, connection, self._sent_bytes[connection])
+
+    def count_pending_bytes(self, position: SendPosition) -> int:
+        """Return how many bytes up to `position` have not reached the other end of this link."""
+        later_bytes = self._sent_bytes.get(position.connection, position.offset) - position.offset
+        return max(0, position.connection.get_unacknowledged_bytes() - later_bytes)
 
     def get_buffered_bytes(self) -> int:
         return sum(each.get_buffered_bytes() for each in (self.connection, *self.bulk.established))
@@ -118,10 +134,14 @@ class Link:
 
     def check_large_packets(self) -> None:
         """Keep testing that full-size packets pass in both directions. Handshakes and other pings need none."""
-        is_due = self._padded_ping_s is None and self._age_s >= self._next_padded_ping_s
-        if is_due and (self.bulk.established or self.bulk.has_failed_dial):
-            self._padded_ping_s, self._next_padded_ping_s = self._age_s, self._age_s + PING_INTERVAL_S
+        if self._age_s < self._next_padded_ping_s or not (self.bulk.established or self.bulk.has_failed_dial):
+            return
+        self._next_padded_ping_s = self._age_s + PING_INTERVAL_S
+        if self._padded_ping_s is None:
+            self._padded_ping_s = self._age_s
             self._send_padded_probe(LinkPing(is_bulk=True))
+        else:
+            self._send_probe(LinkPing(is_bulk=True))  # It gets a reset if the other end has given up the connection.
 
     def request_pong(self, callback: Callable[[], None]) -> None:
         """Run `callback` after one round trip, unless the link closes first."""
@@ -205,6 +225,7 @@ class Link:
         next(iter(self.bulk.established), self.connection).send_frame(encode_message(message), FULL_PACKET_PADDING)
 
     def _handle_bulk_loss(self) -> None:
+        self._sent_bytes = Counter({each: self._sent_bytes[each] for each in (self.connection, *self.bulk.established)})
         self._fail_padded_ping()
         self._owner.handle_loss(self)
 

@@ -73,7 +73,7 @@ class ReachabilityChecker:
         self._neighbor_links: list[Link] = []  # To peers that have declined a check.
         self._has_joined = False
         self._was_reachable = False  # For a member that serves the whole cluster.
-        self._next_check_at = float("-inf")
+        self._next_check_at = self._direct_since = float("-inf")
         self._interval_s = MIN_CHECK_INTERVAL_S
         self._requested_checker_ids: dict[NodeId, None] = {}
 
@@ -235,11 +235,20 @@ class ReachabilityChecker:
         self._unconfirmed_id, self._records, self.verdict = None, records, verdict
         checker = self._table.records.get(checker_id)
         self._was_reachable |= failure is None and (checker is None or checker.role in (self._seed_role, RELAY_ROLE))
+        self._schedule_next_check(verdict.is_reachable, was_direct=routes.accepts_datagrams)
+        self._handle_verdict(verdict, check.link)
+
+    def _schedule_next_check(self, is_direct: bool, was_direct: bool) -> None:
+        """The interval keeps growing while a route comes and goes, as it does if it works for some checkers only."""
+        now = self._environment.clock.now()
+        if is_direct:
+            self._next_check_at = now + MIN_CHECK_INTERVAL_S
+            self._direct_since = self._direct_since if was_direct else now
+            return
+        if was_direct and now - self._direct_since > VERDICT_LIFETIME_S:
+            self._interval_s = MIN_CHECK_INTERVAL_S
         self._next_check_at = now + self._interval_s
         self._interval_s = min(2 * self._interval_s, MAX_CHECK_INTERVAL_S)
-        if verdict.is_reachable:
-            self._interval_s = MIN_CHECK_INTERVAL_S
-        self._handle_verdict(verdict, check.link)
 
     def _accept_neighbor_result(self, link: Link) -> None:
         """The node joins with the routes that it assumes. The first member of another network checks them."""

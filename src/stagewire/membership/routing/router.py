@@ -343,11 +343,17 @@ class Router:
 
     def _run_tick(self) -> None:
         self._timer = None
+        try:
+            self._advance_components()
+        finally:
+            if self._circuits.list_circuits() or self._has_work():
+                self._schedule_tick()
+
+    def _advance_components(self) -> None:
         self._tick_count += 1
         self.links.run_tick()
         self.checker.run_tick()
-        circuits = self._circuits.list_circuits()
-        for circuit in circuits:
+        for circuit in self._circuits.list_circuits():
             if circuit.stream.is_open:
                 circuit.stream.run_tick()
         routes = self._table.local_record.routes
@@ -359,5 +365,3 @@ class Router:
         self._chooser.keep_links()
         relay_ids = self._chooser.choose_relay_ids()
         self._publish_routes(replace(routes, relay_ids=relay_ids, gateway_host=self._find_gateway_host(routes)))
-        if circuits or self._has_work():
-            self._schedule_tick()

@@ -9,7 +9,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import Protocol
 
-from stagewire.membership.routing.link import DEFAULT_ROUND_TRIP_S, MIN_BULK_BYTES, TICK_S
+from stagewire.membership.routing.link import DEFAULT_ROUND_TRIP_S, MIN_BULK_BYTES, TICK_S, SendPosition
 from stagewire.membership.routing.links import LinkTable
 from stagewire.membership.routing.messages import Segment, SegmentKind
 from stagewire.membership.routing.paths import PathTable
@@ -41,6 +41,8 @@ class _SentSegment:
     hop_id: NodeId | None
     sent_at: float | None  # None once it is known to be lost, because its ack then measures no round trip.
     is_overdue: bool = False  # Its path has timed out, and it has not been resent since.
+    position: SendPosition | None = None  # Of a large segment, until it has reached its first hop.
+    pending_bytes: int = 0  # Up to `position`, at the last tick.
 
 
 class ReliableStream:
@@ -59,7 +61,7 @@ class ReliableStream:
         self._handler = handler
         self._unsent: deque[tuple[SegmentKind, Buffer]] = deque()
         self._unacknowledged: deque[_SentSegment] = deque()
-        self._unacknowledged_bytes = self._acknowledged_count = 0
+        self.unacknowledged_bytes = self._acknowledged_count = 0
         self._is_path_stale = False  # An idle stream chooses its path at its next segment.
         self._round_trip_s = 2 * DEFAULT_ROUND_TRIP_S
         self._stalled_s = self._retransmitted_at_s = self._silence_s = 0.0
@@ -113,6 +115,7 @@ class ReliableStream:
             self._send_ack()
         if self._unacknowledged:
             self._stalled_s += TICK_S
+            self._track_send_queue(self._unacknowledged[0])
         elif self._silence_s >= KEEPALIVE_INTERVAL_S:
             self.probe_peer()
         if self._stalled_s > ACKNOWLEDGEMENT_TIMEOUT_S and not self._is_queued_behind_others():
@@ -150,6 +153,16 @@ class ReliableStream:
             self.abort()
             self._handler.handle_end(reason)
 
+    def _track_send_queue(self, segment: _SentSegment) -> None:
+        """The timeouts start only once `segment` has left this node, unless the queue before it stops moving."""
+        if (position := segment.position) is None:
+            return
+        pending_bytes = position.link.count_pending_bytes(position)
+        if pending_bytes < segment.pending_bytes:
+            self._stalled_s = min(self._stalled_s, position.link.round_trip_s, self._round_trip_s)
+            self._retransmitted_at_s = min(self._retransmitted_at_s, self._stalled_s)
+        segment.position, segment.pending_bytes = position if pending_bytes else None, pending_bytes
+
     def _is_retransmission_due(self) -> bool:
         """A large copy lengthens the queue in which the segment may wait, so it is repeated less often."""
         is_large = len(self._unacknowledged[0].data) >= MIN_BULK_BYTES
@@ -179,7 +192,8 @@ class ReliableStream:
 
     def _resend_segment(self, index: int, segment: _SentSegment) -> None:
         segment.hop_id, segment.is_overdue, self._retransmitted_at_s = self.hop_id, False, self._stalled_s
-        self._transmit_segment(self.hop_id, segment.kind, index, segment.data, is_resent=True)
+        segment.position = self._transmit_segment(self.hop_id, segment.kind, index, segment.data, is_resent=True)
+        segment.pending_bytes = 0
 
     def _receive_segment(self, hop_id: NodeId, segment: Segment, payload: memoryview | None) -> None:
         if segment.index < self._received_count or segment.index in self._early_segments:
@@ -217,7 +231,7 @@ class ReliableStream:
             self._acknowledged_count += 1
             if len(segment.data) >= MIN_BULK_BYTES and (link := self._links.get_link(segment.hop_id or "")):
                 link.bulk_acknowledged_at = now
-        self._unacknowledged_bytes -= byte_count
+        self.unacknowledged_bytes -= byte_count
         if not self._is_loss_confirmed:
             self._burst_bytes = max(min(byte_count, ACK_THRESHOLD_BYTES), self._burst_bytes * 7 // 8)
         elif sent and sent[0].is_overdue:
@@ -237,12 +251,12 @@ class ReliableStream:
 
     def _send_unsent_segments(self) -> None:
         sent = self._unacknowledged
-        while self._unsent and self._unacknowledged_bytes < WINDOW_BYTES and len(sent) < WINDOW_SEGMENT_COUNT:
+        while self._unsent and self.unacknowledged_bytes < WINDOW_BYTES and len(sent) < WINDOW_SEGMENT_COUNT:
             kind, data = self._unsent.popleft()
             self.unsent_bytes -= len(data)
-            self._unacknowledged_bytes += len(data)
-            self._transmit_segment(self.hop_id, kind, self._acknowledged_count + len(sent), data)
-            sent.append(_SentSegment(kind, data, self.hop_id, self._clock.now()))
+            self.unacknowledged_bytes += len(data)
+            position = self._transmit_segment(self.hop_id, kind, self._acknowledged_count + len(sent), data)
+            sent.append(_SentSegment(kind, data, self.hop_id, self._clock.now(), position=position))
 
     def _send_ack(self) -> None:
         """It returns on the path of the data, whose failure the peer detects."""
@@ -251,9 +265,10 @@ class ReliableStream:
 
     def _transmit_segment(
         self, hop_id: NodeId | None, kind: SegmentKind, index: int = 0, data: Buffer = b"", is_resent: bool = False
-    ) -> None:
+    ) -> SendPosition | None:
         if self.is_open and hop_id is not None and (link := self._links.get_link(hop_id)):
             if kind is SegmentKind.DATA:
                 link.mark_active()
             segment = Segment(self._node_id, self._peer_id, self._number, kind, index, self._received_count, is_resent)
-            link.send_message(segment, data or None)
+            return link.send_message(segment, data or None)
+        return None

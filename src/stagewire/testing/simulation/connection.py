@@ -80,6 +80,7 @@ class SimulatedConnection:
         self._unacknowledged_since: float | None = None
         self._link_idle_at = 0.0
         self._last_arrival_at = 0.0
+        self._transmissions: deque[tuple[float, float, int]] = deque()  # Start, end and size, on a limited link.
         endpoint.connections[self] = None
 
     def send_frame(self, header: bytes, payload: Buffer | None = None) -> None:
@@ -94,6 +95,12 @@ class SimulatedConnection:
 
     def get_buffered_bytes(self) -> int:
         return self._unread_bytes if self._peer is None else max(0, self._unread_bytes - SOCKET_BUFFER_BYTES)
+
+    def get_unacknowledged_bytes(self) -> int:
+        """Connections share a real uplink packet by packet, so a frame counts as sent evenly while it waits."""
+        now = self._scheduler.now
+        sizes = (size * min(1, (end - now) / (end - start)) for start, end, size in self._transmissions if end > now)
+        return int(sum(sizes)) + sum(size for size, _, _ in self._unsent_segments)
 
     def set_pulled(self, is_pulled: bool) -> None:
         self._is_pulled = is_pulled
@@ -245,11 +252,16 @@ class SimulatedConnection:
         size, method, arguments = segment
         network, scheduler, endpoint = self._network, self._scheduler, self._endpoint
         endpoint.sent_stream_bytes += size + FRAME_OVERHEAD_BYTES
-        self._link_idle_at = max(self._link_idle_at, scheduler.now) + size / link.bytes_per_s
+        queued_until = max(self._link_idle_at, scheduler.now)
+        self._link_idle_at = queued_until + size / link.bytes_per_s
         if link.payload_bytes_per_s < math.inf and (payload_bytes := _count_payload_bytes(segment)):
             started_at = max(endpoint.uplink_idle_at, scheduler.now)
             endpoint.uplink_idle_at = started_at + payload_bytes / link.payload_bytes_per_s
             self._link_idle_at = max(self._link_idle_at, endpoint.uplink_idle_at)
+        if self._link_idle_at > queued_until:
+            while self._transmissions and self._transmissions[0][1] <= scheduler.now:
+                self._transmissions.popleft()
+            self._transmissions.append((queued_until, self._link_idle_at, size))
         arrival_at = self._link_idle_at + network.sample_delay(link)
         if link.loss_rate and network.random.random() < link.loss_rate:
             arrival_at += _MIN_RETRANSMISSION_S + 2 * link.delay_s

@@ -30,7 +30,7 @@ class _Transfer:
         self._open_connection()
 
     def handle_frame(self, header: Buffer, payload: memoryview | None) -> None:
-        self.is_complete = payload == PAYLOAD
+        self.is_complete = bytes(payload or b"") == PAYLOAD
         self._connection.close()
 
     def handle_close(self, reason: CloseReason) -> None:
