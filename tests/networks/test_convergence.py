@@ -190,6 +190,20 @@ def test_circuits_resend_little_on_a_slow_uplink(world, circuit_count):
     assert pair.processes["sender"].endpoint.sent_stream_bytes < 1.3 * byte_count
 
 
+def test_closed_connection_causes_no_resend_on_the_others(world):
+    pair, byte_count = RelayedPair(world), 2**20
+    connections = [pair.connect()[0] for _ in range(8)]
+    for payload in (bytes(5000), bytes(byte_count)):  # The first opens a connection for each circuit.
+        world.run_for(2)
+        for connection in connections:
+            connection.send_frame(b"", payload)
+    link = pair.members["sender"].router.links.get_link(connections[0].stream.hop_id)
+    start_bytes = pair.processes["sender"].endpoint.sent_stream_bytes
+    link.bulk.established[-1].reset()
+    assert world.run_until(lambda: all(len(each.frames) == 2 for each in pair.recorders), 1)
+    assert byte_count < pair.processes["sender"].endpoint.sent_stream_bytes - start_bytes < 2 * byte_count
+
+
 def test_full_window_moves_to_the_other_relay_within_a_few_round_trips(world):
     pair = RelayedPair(world)
     world.network.add_conditions(LinkConditions(delay_s=0.075), ["sender", "receiver"])

@@ -190,7 +190,7 @@ class CircuitTable:
             if circuit.peer_id == node_id and self.paths.has_exited(node_id):
                 circuit.stream.fail(CloseReason.RESET)
             elif circuit.peer_id == node_id or circuit.stream.hop_id in (None, node_id):
-                circuit.stream.review_path(node_id if has_loss else None)
+                circuit.stream.review_path()
                 if has_loss and circuit.peer_id == node_id:  # Its relays then report whether the peer has exited.
                     circuit.stream.probe_peer()
 

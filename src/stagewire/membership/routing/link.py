@@ -3,7 +3,7 @@
 import math
 from collections import Counter, deque
 from collections.abc import Callable
-from functools import partial
+from functools import cached_property, partial
 from typing import NamedTuple, Protocol
 
 import msgspec
@@ -44,11 +44,16 @@ DEFAULT_ROUND_TRIP_S = 0.4
 
 
 class SendPosition(NamedTuple):
-    """Where a large segment ends among the large segments of its connection."""
+    """Where a segment was sent. `offset` is its end among the large segments of `connection`, or 0 for a small one."""
 
     link: "Link"
     connection: Connection
     offset: int
+
+    @property
+    def is_open(self) -> bool:
+        link = self.link
+        return link.is_open and (self.connection is link.connection or self.connection in link.bulk.established)
 
 
 class LinkOwner(Protocol):
@@ -104,11 +109,15 @@ class Link:
         waited_s = self._age_s - self._pings[0][0] if self._pings else 0.0
         return self._silence_s <= SILENCE_TIMEOUT_S or waited_s <= self.round_trip_s + SILENCE_TIMEOUT_S
 
-    def send_message(self, message: LinkMessage, payload: Buffer | None = None) -> SendPosition | None:
+    @cached_property
+    def _small_position(self) -> SendPosition:
+        return SendPosition(self, self.connection, 0)
+
+    def send_message(self, message: LinkMessage, payload: Buffer | None = None) -> SendPosition:
         self._idle_s = 0.0
         if payload is None or len(payload) < MIN_BULK_BYTES or type(message) is not Segment:
             self.connection.send_frame(encode_message(message), payload)
-            return None
+            return self._small_position
         flow = message.source_id, message.destination_id, message.circuit_number
         connection = self.bulk.choose_connection(flow) or self.connection
         connection.send_frame(encode_message(message), payload)
@@ -119,6 +128,10 @@ class Link:
         """Return how many bytes up to `position` have not reached the other end of this link."""
         later_bytes = self._sent_bytes.get(position.connection, position.offset) - position.offset
         return max(0, position.connection.get_unacknowledged_bytes() - later_bytes)
+
+    def record_send_progress(self) -> None:
+        """The other end acknowledges a backlog, which explains late pongs."""
+        self._silence_s = 0.0
 
     def get_buffered_bytes(self) -> int:
         return sum(each.get_buffered_bytes() for each in (self.connection, *self.bulk.established))

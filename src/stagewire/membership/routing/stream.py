@@ -1,7 +1,7 @@
 """A reliable stream of segments between two nodes. It survives the loss of its path by retransmitting on another.
 
-A link is TCP, so a segment without an ack is usually only queued. All segments of a path are resent at once only if a
-connection on it has closed. After a timeout the oldest ones are resent, and the others only while the receiver reports
+A link is TCP, so a segment without an ack is usually only queued. Segments are resent at once only if their connection
+has closed, or their relay has no route. After a timeout the oldest ones are resent, and the others only while the receiver reports
 that the copies arrive first.
 """
 
@@ -41,8 +41,8 @@ class _SentSegment:
     hop_id: NodeId | None
     sent_at: float | None  # None once it is known to be lost, because its ack then measures no round trip.
     is_overdue: bool = False  # Its path has timed out, and it has not been resent since.
-    position: SendPosition | None = None  # Of a large segment, until it has reached its first hop.
-    pending_bytes: int = 0  # Up to `position`, at the last tick.
+    position: SendPosition | None = None  # None if no link was open.
+    pending_bytes: int | None = None  # Up to `position`, at the last tick.
 
 
 class ReliableStream:
@@ -94,18 +94,15 @@ class ReliableStream:
                 container.clear()
 
     def review_path(self, lossy_hop_id: NodeId | None = None) -> None:
-        """Move to the best path, and retransmit what went through `lossy_hop_id` or through a closed link."""
+        """Move to the best path, and retransmit what went through `lossy_hop_id` or through a closed connection."""
         self.hop_id, self._is_path_stale = next(iter(self._paths.list_hops(self._peer_id)), None), False
         silent_hop_id = None
         for index, segment in enumerate(self._unacknowledged, self._acknowledged_count):
-            if segment.hop_id not in (self.hop_id, lossy_hop_id) and (
-                link := self._links.get_link(segment.hop_id or "")
-            ):
-                if not (link.is_responsive or segment.is_overdue):
-                    silent_hop_id = segment.hop_id
-            elif segment.hop_id != self.hop_id or segment.hop_id == lossy_hop_id:
+            if segment.position is None or not segment.position.is_open or segment.hop_id == lossy_hop_id:
                 segment.sent_at = None
                 self._resend_segment(index, segment)
+            elif segment.hop_id != self.hop_id and not (segment.is_overdue or segment.position.link.is_responsive):
+                silent_hop_id = segment.hop_id
         if silent_hop_id is not None:
             self._handle_timeout(silent_hop_id)
 
@@ -155,13 +152,15 @@ class ReliableStream:
 
     def _track_send_queue(self, segment: _SentSegment) -> None:
         """The timeouts start only once `segment` has left this node, unless the queue before it stops moving."""
-        if (position := segment.position) is None:
+        position, previous_bytes = segment.position, segment.pending_bytes
+        if position is None or not position.offset or previous_bytes == 0:
             return
-        pending_bytes = position.link.count_pending_bytes(position)
-        if pending_bytes < segment.pending_bytes:
+        segment.pending_bytes = position.link.count_pending_bytes(position)
+        if previous_bytes is not None and segment.pending_bytes < previous_bytes:
             self._stalled_s = min(self._stalled_s, position.link.round_trip_s, self._round_trip_s)
             self._retransmitted_at_s = min(self._retransmitted_at_s, self._stalled_s)
-        segment.position, segment.pending_bytes = position if pending_bytes else None, pending_bytes
+            if segment.pending_bytes:
+                position.link.record_send_progress()
 
     def _is_retransmission_due(self) -> bool:
         """A large copy lengthens the queue in which the segment may wait, so it is repeated less often."""
@@ -193,7 +192,7 @@ class ReliableStream:
     def _resend_segment(self, index: int, segment: _SentSegment) -> None:
         segment.hop_id, segment.is_overdue, self._retransmitted_at_s = self.hop_id, False, self._stalled_s
         segment.position = self._transmit_segment(self.hop_id, segment.kind, index, segment.data, is_resent=True)
-        segment.pending_bytes = 0
+        segment.pending_bytes = None
 
     def _receive_segment(self, hop_id: NodeId, segment: Segment, payload: memoryview | None) -> None:
         if segment.index < self._received_count or segment.index in self._early_segments:
@@ -229,8 +228,8 @@ class ReliableStream:
             segment = sent.popleft()
             byte_count += len(segment.data)
             self._acknowledged_count += 1
-            if len(segment.data) >= MIN_BULK_BYTES and (link := self._links.get_link(segment.hop_id or "")):
-                link.bulk_acknowledged_at = now
+            if len(segment.data) >= MIN_BULK_BYTES and segment.position:
+                segment.position.link.bulk_acknowledged_at = now
         self.unacknowledged_bytes -= byte_count
         if not self._is_loss_confirmed:
             self._burst_bytes = max(min(byte_count, ACK_THRESHOLD_BYTES), self._burst_bytes * 7 // 8)
