@@ -104,3 +104,19 @@ def test_key_runs_once_while_its_stores_of_an_older_format_are_missing():
         request_id = submit_own_key(cluster, entry)
         with expect_symptom():
             assert request_id is None  # The three missing stores may have accepted it.
+
+
+def test_refused_key_stays_refused_after_its_node_restarts():
+    with EntryCluster() as cluster:
+        for site in "aaabc":
+            cluster.start_entry(site=site)
+        side, others = cluster.start(entry_count=0).entries[:3], cluster.entries[3:]
+        cluster.create_groups(side[0], ["another shard"])
+        cluster.network.partition(list_hosts(side), list_hosts(others))
+        cluster.world.run_for(10)
+        assert submit_own_key(cluster, others[0])
+        assert submit_own_key(cluster, side[0]) is None
+        cluster.world.run_for(5)
+        restarted = cluster.restart_entry(side[0])
+        cluster.world.run_for(10)
+        assert submit_own_key(cluster, restarted) is None

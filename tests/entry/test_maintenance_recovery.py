@@ -76,7 +76,6 @@ def test_prompts_share_a_cache_namespace_after_a_majority_was_forgotten():
         assert count_namespaces() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a node's past stalls lengthen the timeout of every call")
 def test_prompt_is_accepted_in_time_after_its_node_was_paused_twice():
     with EntryCluster().start(entry_count=5) as cluster:
         (key,), (entry, _, *others) = cluster.complete_requests(1), cluster.entries
@@ -90,5 +89,4 @@ def test_prompt_is_accepted_in_time_after_its_node_was_paused_twice():
             other.process.pause()
         started_at = cluster.world.now
         cluster.accept_request(entry, create_key_in_shard(key), is_idempotent=True)
-        with expect_symptom():
-            assert cluster.world.now - started_at < MAX_ACCEPTANCE_S
+        assert cluster.world.now - started_at < MAX_ACCEPTANCE_S

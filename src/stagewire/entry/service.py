@@ -177,6 +177,8 @@ class EntryService:
         except BaseException as error:
             if isinstance(error, UnavailableError):
                 error.may_exist = True
+            if driver and driver.phase is Phase.ACCEPTING:
+                self.actor.system.environment.log.write_event("acceptance_failed", request_id=record.request_id)
             if driver and isinstance(error, UnavailableError) and not is_idempotent:  # No retry can resume it.
                 driver.withdraw_request(error)
             elif driver:

@@ -21,6 +21,9 @@ _REQUIRED_FIELDS = {
     "epoch_ended": _PROGRESS_FIELDS,
     "activation_rejected": ("count", "reason"),
     "attempt_started": ("request_id", "pipeline", "epoch", "reason"),
+    "acceptance_failed": ("request_id",),
+    "request_taken_over": ("request_id",),
+    "request_finished": ("request_id",),
 }
 
 

@@ -93,11 +93,19 @@ def find_repeated_runs(
     """Find idempotency keys that ran under several ids.
 
     Any two entry nodes must accept the client's prompt, even if they reach neither of the two that have accepted it.
-    That takes a partition, or two faults.
+    That takes a partition, or two faults. An attempt starts during its request's write, and is no run if that fails.
     """
+    runs: set[tuple[str, str]] = set()  # The id of a node whose acceptance may still fail, and that of the request.
+    for event in events:
+        if event["event"] == "attempt_started":
+            runs.add((event["node_id"], event["request_id"]))
+        elif event["event"] == "acceptance_failed":
+            runs.discard((event["node_id"], event["request_id"]))
+        elif event["event"] in ("request_taken_over", "request_finished"):
+            runs.add(("", event["request_id"]))
     request_ids: dict[str, set[str]] = defaultdict(set)
-    for event in select_events(events, "attempt_started"):
-        request_ids[parse_request_id(event["request_id"])[0]].add(event["request_id"])
+    for _, request_id in runs:
+        request_ids[parse_request_id(request_id)[0]].add(request_id)
     messages = []
     for stream in streams:
         run_ids = {stream.request_id or "", *request_ids.get(parse_request_id(stream.request_id or "")[0], ())}

@@ -21,6 +21,7 @@ from stagewire.entry.request_log.view_table import ViewTable
 from stagewire.entry.request_log.views import Member, View, choose_members
 from stagewire.errors import UsageError
 from stagewire.membership import MemberRecord, MemberStatus
+from stagewire.membership.awareness import TIMER_TOLERANCE_S
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.transport.interface import Clock, NodeId
 
@@ -97,7 +98,7 @@ class StoreDirectory:
         self.drain_started_at = math.inf
         self.first_contact_at = math.inf  # When another store first answered.
         self._may_return = False
-        self._ticked_at = self._stalled_at = self._changed_at = self._started_at
+        self._ticked_at = self._delayed_at = self._stalled_at = self._changed_at = self._started_at
         self._failure_times: dict[StoreId, float] = {}  # When each store stopped answering or writing.
         self._chosen_members: dict[int, tuple[Member, ...]] = {}
 
@@ -189,12 +190,16 @@ class StoreDirectory:
     def get_stall_allowance_s(self, node_ids: Iterable[NodeId] | None = None) -> float:
         """Return what to add to a timeout on `node_ids`, by default on all responsive peers.
 
-        It is 0 unless this node or one of those reports repeated stalls, so it does not delay a lost node's detection.
+        It is 0 unless one of those reports repeated stalls, or this node's continue, so it does not delay a lost
+        node's detection. `report_failed_call` covers a call during which this node stalls again.
         """
         if node_ids is None:
             node_ids = (peer.node_id for peer in self.responsive_peers.values())
-        records = self._membership.local_record, *filter(None, map(self._membership.get_member, node_ids))
-        return min(2 * max(record.stall_s for record in records), MAX_STALL_ALLOWANCE_S)
+        records = [*filter(None, map(self._membership.get_member, node_ids))]
+        now = self._clock.now()
+        if now - self._delayed_at < CALL_TIMEOUT_S or now - self._ticked_at > TICK_INTERVAL_S + TIMER_TOLERANCE_S:
+            records.append(self._membership.local_record)
+        return min(2 * max((record.stall_s for record in records), default=0.0), MAX_STALL_ALLOWANCE_S)
 
     def get_distance_s(self, peer: Peer) -> float:
         """Return the network's round trip time, which unlike `Peer.round_trip_s` does not grow with the load, or 0."""
@@ -240,6 +245,8 @@ class StoreDirectory:
 
     def _detect_stall(self) -> None:
         previous, self._ticked_at = self._ticked_at, self._clock.now()
+        if self._ticked_at - previous > TICK_INTERVAL_S + TIMER_TOLERANCE_S:
+            self._delayed_at = self._ticked_at
         if self._ticked_at - previous > CALL_TIMEOUT_S / 2:
             self._stalled_at = self._ticked_at
 

@@ -46,6 +46,16 @@ class GroupMonitor:
     def is_forgotten(self, view: View, member: Member) -> bool:
         return (view.view_id, member.store_id) in self._stores.forgotten_members
 
+    def count_silent_members(self, view: View) -> int:
+        return sum(not self.is_forgotten(view, each) for each in self.list_missing_members(view))
+
+    def find_silent_majority(self) -> View | None:
+        """Return a view whose silent members are a majority of it, and enough to form another group."""
+        views = self._views.active_views.values()
+        return next(
+            (view for view in views if self.count_silent_members(view) >= max(MIN_STORE_COUNT, view.majority)), None
+        )
+
     def is_change_quorum(self, view: View, voters: Collection[StoreId], proven_count: int) -> bool:
         """Return whether `voters` may choose the successor of `view`: a proven majority, or else every member.
 

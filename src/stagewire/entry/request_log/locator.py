@@ -30,10 +30,10 @@ class Locator:
         self._proposer = proposer
         self._views, self._stores, self._groups = context.views, context.stores, context.groups
 
-    async def read_request(self, key: str, group_id: str) -> StoredRequest | None:
+    async def read_request(self, key: str, group_id: str, *, must_write: bool = False) -> StoredRequest | None:
         await self.wait_for_group(key, group_id)
         await self.wait_for_imports(group_id)
-        result = await self._proposer.read_register(group_id, key)
+        result = await self._proposer.read_register(group_id, key, must_write=must_write)
         unfinished_groups = self._context.rows.unfinished_groups
         request_ids = format_request_id(key, group_id), key
         if result.value is None and group_id in map(unfinished_groups.get, request_ids):
@@ -73,13 +73,18 @@ class Locator:
             await asyncio.sleep(POLL_INTERVAL_S)
         self._check_imports(group_id)
 
-    async def look_up_key(self, key: str, excluded_group_id: str = "") -> KeyLookup:
-        """Repeat for the groups of which the replies tell."""
+    async def look_up_key(self, key: str, excluded_group_id: str = "", *, must_fence: bool = False) -> KeyLookup:
+        """Repeat for the groups of which the replies tell.
+
+        `must_fence` overrides the ballots with which other nodes are about to create the key. Each of two such nodes
+        takes its own ballot before it fences the other's group, so at most one of them keeps its ballot.
+        """
         lookup, group_ids = KeyLookup(), {excluded_group_id}
 
         async def read_request(view: View) -> StoredRequest | None:
             try:
-                return await self.read_request(key, view.group_id)
+                must_write = must_fence and self._groups.can_accept_requests(view)
+                return await self.read_request(key, view.group_id, must_write=must_write)
             except UnavailableError as error:
                 lookup.error_message = error.message
                 lookup.unread_ids.append(format_request_id(key, view.group_id))
@@ -121,17 +126,24 @@ class Locator:
         self._check_imports(group_id)
         if result.value is None and not self._groups.admits_new_requests(self._views.views[group_id]):
             raise create_unavailable_error(f"group {group_id} of the request log has just been closed; retry")
-        lookup = await self.look_up_key(key, group_id)
+        lookup = await self.look_up_key(key, group_id, must_fence=result.value is None)
         if requests := [*filter(None, [decode_result(result, key, group_id)]), *lookup.requests]:
             request = max(requests, key=lambda each: each.is_deleted)
             return Location(request.request_id, request)
         location = Location(
-            format_request_id(key, group_id), None, True, lookup.unread_ids, group_id, result.owned_ballot
+            format_request_id(key, group_id), None, True, lookup.unread_ids, group_id, result.owned_ballot, True
         )
         with suppress(UnavailableError):
             self.check_absence(group_id)
             location.may_exist = lookup.error_message is not None
         return location
+
+    async def confirm_absence(self, key: str, location: Location) -> None:
+        """Search again for a key whose ballot was lost. Raise `UnavailableError` if another group may have it now."""
+        if location.is_idempotent:
+            lookup = await self.look_up_key(key, location.group_id, must_fence=True)
+            if lookup.requests or not set(lookup.unread_ids) <= set(location.unread_ids):
+                raise create_unavailable_error("another entry node may just have accepted the idempotency key; retry")
 
     async def choose_group(self, shard: int) -> View:
         """Return the preferred group that can accept a request."""
@@ -167,7 +179,9 @@ class Locator:
         for view in self._views.list_shard_views(shard):  # Another group of the same members would be no faster.
             if view.members == members and self._groups.has_majority(view) and self._groups.admits_new_requests(view):
                 return view
-        view = create_first_view(shard, self._views.get_next_generation(shard), members, self._context.retention_s)
+        # Generation 0 states that no silent nodes could have created a group for the shard.
+        generation = self._views.get_next_generation(shard) or int(self._groups.find_silent_majority() is not None)
+        view = create_first_view(shard, generation, members, self._context.retention_s)
         self._views.learn_views([TimedView(view, 0.0)])
         self._stores.announce(Announcement((TimedView(view, 0.0),)))
         return view

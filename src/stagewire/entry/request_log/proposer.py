@@ -85,10 +85,11 @@ class Proposer:
         is_creation: bool = False,
         owned: tuple[OwnedBallot, Value | None] | None = None,
         needs_copy: bool = False,
+        confirm_absence: Callable[[], Awaitable[None]] | None = None,
     ) -> Result:
         """Apply `change_value` unless the value has an outcome. `owned` has a ballot and its value.
 
-        With `needs_copy`, a view of one member refuses.
+        With `needs_copy`, a view of one member refuses. `confirm_absence` runs whenever a new ballot finds no value.
         """
 
         async def update(view: View, counter: int) -> Result:
@@ -102,7 +103,7 @@ class Proposer:
             previous, owned = owned, None
             if previous is not None and previous[0].view_id == view.view_id:
                 return await self._accept_value(view, key, previous[0].ballot, change_value(previous[1]), is_creation)
-            return await self._run_round(view, key, counter, change_value, is_creation)
+            return await self._run_round(view, key, counter, change_value, is_creation, confirm_absence)
 
         return await self._retry(group_id, update)
 
@@ -160,6 +161,7 @@ class Proposer:
         counter: int,
         change_value: Callable[[Value | None], Value | None],
         is_creation: bool = False,
+        confirm_absence: Callable[[], Awaitable[None]] | None = None,
     ) -> Result:
         # With the group time as its counter, a later round rarely needs a second attempt.
         time_ms = int(1000 * self._views.estimate_time_s(view.group_id))
@@ -169,6 +171,8 @@ class Proposer:
         if result := await self._confirm_decision(view, key, registers):
             return result
         latest = max(registers.values(), key=lambda register: (register.ballot, register.value is not None))
+        if latest.value is None and confirm_absence:
+            await confirm_absence()
         if latest.value and latest.state == RowState.PROPOSED:
             value: Value | None = self._context.renew_expiry(view, latest.value)
         else:

@@ -384,7 +384,12 @@ class RequestLog:
             return known or (value if self._groups.admits_new_requests(self._views.views[group_id]) else None)
 
         result = await self._proposer.update_register(
-            group_id, key, add_request, is_creation=True, owned=(ballot, None) if ballot else None
+            group_id,
+            key,
+            add_request,
+            is_creation=True,
+            owned=(ballot, None) if ballot else None,
+            confirm_absence=lambda: self._locator.confirm_absence(key, location),
         )
         if (request := decode_result(result, key, group_id)) is None:
             raise create_unavailable_error(f"group {group_id} of the request log has just closed or retired; retry")

@@ -54,10 +54,9 @@ class EntryCensus:
 
     def _find_blocking_nodes(self) -> CompetingNodes | None:
         groups, views = self._groups, self._views.active_views.values()
-        for view in views:
-            silent_count = sum(not groups.is_forgotten(view, each) for each in groups.list_missing_members(view))
-            if silent_count >= max(MIN_STORE_COUNT, view.majority):
-                return CompetingNodes(f"{silent_count} entry nodes are silent: {groups.describe_group(view).message}")
+        if view := groups.find_silent_majority():
+            silent_count = groups.count_silent_members(view)
+            return CompetingNodes(f"{silent_count} entry nodes are silent: {groups.describe_group(view).message}")
         if any(view.shard in self._shared_shards for view in views) or not (count := self._count_blocking_nodes()):
             return None
         message = f"{count} entry nodes are silent; use one of them, or restart or replace them"
@@ -68,8 +67,8 @@ class EntryCensus:
         if views and self._find_blocking_nodes():
             if self._count_blocking_nodes():
                 return
-            # One blocked group must not stop every shard on a node that has started since.
-            views = [view for view in views if self._views.estimate_time_s(view.group_id) > self._stores.uptime_s]
+            # One blocked group must not stop the shards whose first group was created while none was blocked.
+            views = [view for view in self._views.views.values() if view.generation == 0]
         self._shared_shards.update(view.shard for view in views)
 
     def _handle_store_change(self) -> None:
