@@ -14,13 +14,6 @@ id, which needs no body. A refusal waits for the open hedge, and counts that one
 
 **Cost.** A new large prompt that reaches a frozen node behind a load balancer waits 30 s instead of 5.
 
-**Open,** from the same tester, and not attempted. Each has an expected failure in `tests/client/test_hedging.py`, except the last.
-
-- A stored call is not hedged, so it loses its answer if `retention_s` is under the balancer's timeout. Hedging all calls would compute
-  each long one twice for a third of its time.
-- With several URLs, streams are not hedged, although each URL may be a load balancer.
-- Each hedge reaches the frozen node again with a probability of one in the number of nodes.
-
 **Later.** Another tester found both bugs again in non-streaming calls with `store: false`: 30 of 48 got 408. A large body is now never
-hedged there, so it can lose its answer to a frozen node as in 0.5.0, and a refused hedge is counted. Hedges of small streaming prompts
-still share a saturated link.
+hedged there, so it can lose its answer to a frozen node as in 0.5.0 (an expected failure in `tests/client/test_hedging.py`), and a refused
+hedge is counted. [frozen-node-behind-balancers.md](frozen-node-behind-balancers.md) has the remaining cases.

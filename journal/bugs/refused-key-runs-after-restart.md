@@ -1,4 +1,4 @@
-# A refused key runs twice after a restart (open)
+# A refused key runs twice after a restart
 
 **Found by** an independent tester (a model). In a partition of a young cluster, one side refused 20 keys that ran on the other. After one
 of its nodes restarted, it ran 11 to 16 of them again. 0.5.0 does so without a restart.
@@ -6,4 +6,9 @@ of its nodes restarted, it ran 11 to 16 of them again. 0.5.0 does so without a r
 **Cause.** The refused prompt has already created a group for its shard, and `EntryCensus` takes every group that is older than its process
 for one that all nodes share.
 
-**Not attempted.** Marking a view that was created while other nodes competed should do. There is no expected failure yet.
+**Fix.** A shard's first group gets generation 1 instead of 0 if most members of any group are silent. While that lasts, a restarted node
+trusts only the shards that have had generation 0. This needs no new field, and the other side's group is preferred after the heal.
+
+**Test.** `test_refused_key_stays_refused_after_its_node_restarts` in `tests/entry/test_entry_census.py`.
+
+**Cost.** A node that starts while a group is blocked refuses callers' own keys in the shards that began during an earlier outage.

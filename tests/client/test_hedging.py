@@ -5,11 +5,13 @@ import asyncio
 import pytest
 
 from stagewire.api.body_reader import SMALL_BODY_BYTES
-from stagewire.client import AsyncClient, StatusError, event_stream, http_call, liveness
+from stagewire.client import AsyncClient, StatusError, event_stream, hedging, http_call, liveness
 from stagewire.client.entry_monitor import Health
 from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
 from tests.support.transport import wait_until
+
+LARGE_BODY_XFAIL = pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a large body is not hedged")
 
 
 async def start_call(client, entries, body=b"{}"):
@@ -48,22 +50,13 @@ async def test_connection_to_a_stalled_node_closes_once_another_runs_the_prompt(
 
 
 async def test_unstored_answer_is_fetched_past_a_frozen_node_behind_a_load_balancer(monkeypatch):
-    monkeypatch.setattr(http_call, "UNSTORED_HEDGE_INTERVAL_S", 0.05)
+    monkeypatch.setattr(http_call, "HEDGE_INTERVAL_S", 0.05)
     async with (
         serve_scripts(["hang"], 401, ["reset"], [b"answer"], entry_count=1) as entries,
         AsyncClient(entries.urls) as client,
     ):
         assert (await (await start_call(client, entries, b'{"store": false}'))).body == b"answer"
     assert len({request.headers["Idempotency-Key"] for request in entries.requests}) == 1
-
-
-async def test_stored_prompt_is_not_hedged(monkeypatch):
-    monkeypatch.setattr(http_call, "UNSTORED_HEDGE_INTERVAL_S", 0.01)
-    async with serve_scripts(["wait", b"answer"], entry_count=1) as entries, AsyncClient(entries.urls) as client:
-        call = await start_call(client, entries)
-        await asyncio.wait([call], timeout=0.1)
-        entries.is_released.set()
-        assert (await call).body == b"answer" and len(entries.requests) == 1
 
 
 @pytest.mark.parametrize("first_scripts", [[], [[*ALL_FRAMES[:3], "reset"]]])
@@ -80,7 +73,7 @@ async def test_stream_passes_a_frozen_node_behind_a_load_balancer(monkeypatch, f
 
 async def test_large_prompt_is_not_uploaded_again_while_it_may_be_in_transit(monkeypatch):
     monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.01)
-    monkeypatch.setattr(http_call, "UNSTORED_HEDGE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(http_call, "HEDGE_INTERVAL_S", 0.01)
     async with serve_scripts(*[["hang"]] * 50, entry_count=1) as entries, AsyncClient(entries.urls) as client:
         call = await start_call(client, entries, b'{"store": false}'.ljust(2 * SMALL_BODY_BYTES))
         stream = asyncio.create_task(client.stream_completion("x" * SMALL_BODY_BYTES).__aenter__())
@@ -116,21 +109,45 @@ async def test_late_refusal_of_a_prompt_and_of_its_hedge_stays_429(monkeypatch):
     assert caught.value.status == 429
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only a client with one URL hedges a stream's POST")
 async def test_stream_passes_a_frozen_node_behind_two_load_balancers(monkeypatch):
     monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.05)
     async with serve_scripts(["hang"], entry_count=2) as entries, AsyncClient(entries.urls) as client:
         for entry in client._get_pool().entries[1:]:
             entry.health = Health.UNHEALTHY
         monkeypatch.setattr(client._get_pool().monitor, "watch_entry", lambda *arguments, **options: None)
-        with expect_symptom(TimeoutError):
-            async with asyncio.timeout(1), client.stream_completion("prompt") as stream:
-                await stream.read_text()
+        async with asyncio.timeout(20), client.stream_completion("prompt") as stream:
+            assert await stream.read_text() == "".join(TEXTS)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a stored call waits, however short its retention is")
-async def test_stored_answer_is_fetched_past_a_frozen_node_behind_a_load_balancer(monkeypatch):
-    monkeypatch.setattr(http_call, "UNSTORED_HEDGE_INTERVAL_S", 0.05)
+@pytest.mark.parametrize("padding_bytes", [0, pytest.param(SMALL_BODY_BYTES, marks=LARGE_BODY_XFAIL)])
+async def test_stored_answer_is_fetched_past_a_frozen_node_behind_a_load_balancer(monkeypatch, padding_bytes):
+    monkeypatch.setattr(http_call, "HEDGE_INTERVAL_S", 0.05)
     async with serve_scripts(["hang"], [b"answer"], entry_count=1) as entries, AsyncClient(entries.urls) as client:
+        call = await start_call(client, entries, b"{}" + b" " * padding_bytes)
         with expect_symptom(TimeoutError):
-            await asyncio.wait_for(await start_call(client, entries), 1)
+            assert (await asyncio.wait_for(call, 1 if padding_bytes else 20)).body == b"answer"
+
+
+async def test_hedges_of_a_resume_do_not_wait_for_each_other(monkeypatch):
+    monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.15)
+    monkeypatch.setattr(hedging, "HEDGE_TIMEOUT_S", 60)
+    async with (
+        serve_scripts([*ALL_FRAMES[:3], "reset"], *[["hang"]] * 3, entry_count=1) as entries,
+        AsyncClient(entries.urls) as client,
+        asyncio.timeout(10),
+        client.stream_completion("prompt") as stream,
+    ):
+        assert await stream.read_text() == "".join(TEXTS)
+
+
+async def test_stream_is_not_hedged_while_its_probes_are_late(monkeypatch):
+    monkeypatch.setattr(event_stream, "HEDGE_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(liveness, "LIVENESS_INTERVAL_S", 60)
+    async with serve_scripts(*[["hang"]] * 50, entry_count=1) as entries, AsyncClient(entries.urls) as client:
+        client._get_pool().entries[0].record_round_trip(2.0)
+        opening = asyncio.create_task(client.stream_completion("prompt").__aenter__())
+        await wait_until(lambda: entries.requests)
+        await asyncio.sleep(0.2)
+        opening.cancel()
+        await asyncio.wait([opening])
+        assert len(entries.requests) == 1

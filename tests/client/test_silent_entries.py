@@ -16,9 +16,9 @@ def record_attempts(monkeypatch, client):
     pool, attempts = client._get_pool(), []
     send_abortably = pool._send_abortably
 
-    def send_attempt(entry, send):
+    def send_attempt(entry, send, **options):
         attempts.append(entry)
-        return send_abortably(entry, send)
+        return send_abortably(entry, send, **options)
 
     monkeypatch.setattr(pool, "_send_abortably", send_attempt)
     return attempts

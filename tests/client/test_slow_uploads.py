@@ -4,19 +4,15 @@ import asyncio
 
 import pytest
 
-from stagewire.client import AsyncClient, UnreachableError
-from tests.support.known_bugs import KnownBugError, expect_symptom
+from stagewire.client import AsyncClient
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, ScriptedEntries, serve_scripts
 
 pytestmark = pytest.mark.extended
 
 CHUNK_BYTES, CHUNK_COUNT, CHUNK_INTERVAL_S = 3000, 100, 0.1
-KNOWN_BUG = pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="an upload delays the probe, so each node is suspected"
-)
 
 
-@pytest.mark.parametrize("is_streaming", [False, pytest.param(True, marks=KNOWN_BUG)])
+@pytest.mark.parametrize("is_streaming", [False, True])
 async def test_prompt_whose_upload_delays_the_probes_is_answered(monkeypatch, is_streaming):
     """Only the first upload to each node is slow, so both waiting for it and repeating it succeed."""
     handle_request, upload_ends = ScriptedEntries.handle_request, {}
@@ -34,10 +30,10 @@ async def test_prompt_whose_upload_delays_the_probes_is_answered(monkeypatch, is
                 upload_end.set()
         return await handle_request(entries, request)
 
-    async def start_upload(entry, send):
+    async def start_upload(entry, send, **options):
         await pool.monitor.start_probe(entry)  # So that no earlier probe is answered during the upload.
         upload_ends.setdefault(entry.url, asyncio.Event())
-        return await send_abortably(entry, send)
+        return await send_abortably(entry, send, **options)
 
     monkeypatch.setattr(ScriptedEntries, "handle_request", handle_behind_upload)
     async with serve_scripts() as entries, AsyncClient(entries.urls) as client:
@@ -45,9 +41,8 @@ async def test_prompt_whose_upload_delays_the_probes_is_answered(monkeypatch, is
         send_abortably = pool._send_abortably
         monkeypatch.setattr(pool, "_send_abortably", start_upload)
         if is_streaming:
-            with expect_symptom(UnreachableError):
-                async with client.stream_completion("x" * CHUNK_COUNT * CHUNK_BYTES) as stream:
-                    text = await stream.read_text()
+            async with client.stream_completion("x" * CHUNK_COUNT * CHUNK_BYTES) as stream:
+                text = await stream.read_text()
             assert text == "".join(TEXTS)
         else:
             response = await client.send_request("POST", "/v1/completions", b"{}".ljust(CHUNK_COUNT * CHUNK_BYTES))

@@ -26,6 +26,10 @@ FALLBACK_PERIOD_S = 2.0  # After the healthier nodes refused a request, an unhea
 T = TypeVar("T")
 
 
+class _SuspicionError(TimeoutError):
+    """The monitor suspected the entry node before it responded."""
+
+
 @dataclass(frozen=True)
 class HttpResponse:
     status: int
@@ -112,11 +116,19 @@ class EntryPool:
         The nodes of the highest `Entry.get_rank` come first. Among them, `preferred` comes first, and then the nearest.
         Once `has_timed_out()`, no further unreachable node is tried, because each may take a timeout of its own.
         For that reason, a connect timeout also ends the call unless one of the remaining nodes answers a probe.
+        An upload can delay its own node's probe. So a suspected node that has recovered gets a second attempt after
+        all others, which a late probe does not abort.
         """
         self._rotation += 1
         remaining = list(entries or self.entries)
         last_error: ClientError | None = None
-        while remaining and not self.is_closed:
+        suspected: list[Entry] = []
+        is_second_round = False
+        while not self.is_closed:
+            if not (remaining or is_second_round):
+                remaining, is_second_round = [entry for entry in suspected if entry.health == Health.HEALTHY], True
+            if not remaining:
+                break
             now = time.monotonic()
             is_answering, _ = best_rank = max(entry.get_rank(now) for entry in remaining)
             if last_error and not is_answering and has_timed_out():
@@ -128,7 +140,7 @@ class EntryPool:
             if isinstance(last_error, StatusError) and Health.UNREACHABLE < entry.health < Health.HEALTHY:
                 entry.fallback_ends_at = time.monotonic() + FALLBACK_PERIOD_S
             try:
-                return await self._send_abortably(entry, send)
+                return await self._send_abortably(entry, send, ignores_late_probe=is_second_round)
             except StatusError as error:
                 if not error.is_retryable:
                     raise
@@ -138,6 +150,8 @@ class EntryPool:
                 entry.health = Health.UNREACHABLE
                 last_error = last_error or _describe_connection_error(entry.url, error)
                 release_frames(error)
+                if isinstance(error, _SuspicionError):
+                    suspected.append(entry)
                 if isinstance(error, aiohttp.ConnectionTimeoutError) and not await self._probe_entries(remaining):
                     break
         if self.is_closed:
@@ -154,15 +168,23 @@ class EntryPool:
                 return True
         return False
 
-    async def _send_abortably(self, entry: Entry, send: Callable[[Entry], Awaitable[T]]) -> T:
-        async with asyncio.timeout(None) as timeout:
-
-            def abort() -> None:
+    async def _send_abortably(
+        self, entry: Entry, send: Callable[[Entry], Awaitable[T]], *, ignores_late_probe: bool
+    ) -> T:
+        def abort() -> None:
+            is_probe_late = entry.health == Health.UNREACHABLE and entry.answered_at == entry.probed_at
+            if not (ignores_late_probe and is_probe_late):
                 del entry.suspicion_callbacks[abort]
                 timeout.reschedule(0)
 
-            self.monitor.watch_entry(entry, abort, is_stream=False)
-            try:
-                return await send(entry)
-            finally:
-                entry.suspicion_callbacks.pop(abort, None)
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self.monitor.watch_entry(entry, abort, is_stream=False)
+                try:
+                    return await send(entry)
+                finally:
+                    entry.suspicion_callbacks.pop(abort, None)
+        except TimeoutError:
+            if timeout.expired():
+                raise _SuspicionError from None
+            raise

@@ -16,11 +16,17 @@ import msgspec
 from stagewire.api.body_reader import MAX_BODY_BYTES
 from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER
 from stagewire.api.sse import DIGEST_HEADER, RESUME_STATE_HEADER
-from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
+from stagewire.client.entry_monitor import CONNECTION_ERRORS, MAX_NETWORK_ROUND_TRIP_S, Entry, EntryMonitor, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.events import EventOrder, EventParser, ServerEvent
-from stagewire.client.hedging import HEDGE_TIMEOUT_S, get_upload_time_s, repeat_hedge, run_with_hedge
+from stagewire.client.hedging import (
+    CONCURRENT_RESUME_HEDGE_COUNT,
+    HEDGE_TIMEOUT_S,
+    get_upload_time_s,
+    repeat_hedge,
+    run_with_hedge,
+)
 from stagewire.client.liveness import ResponseTimeout, renew_timeout
 from stagewire.client.retry import RetrySchedule
 from stagewire.client.submission_retry import SubmissionRetry
@@ -194,7 +200,7 @@ class EventStream:
         total_timeout = ResponseTimeout(self._pool.monitor, 2 * CALL_TIMEOUT_S)
         try:
             async with total_timeout, timeout, contextlib.nullcontext() if body is None else renewal:
-                response = await self._send_request(entry.url, path, body, headers)
+                response = await self._send_request(entry, path, body, headers)
         finally:
             self._submission.has_timed_out |= timeout.has_expired or total_timeout.has_expired
         self._pool.stream_responses.add(response)
@@ -215,9 +221,13 @@ class EventStream:
         return _Connection(entry, response, ConnectionRecord(entry.url, time.time()), self._pool.monitor)
 
     async def _send_request(
-        self, url: str, path: str, body: bytes | None, headers: Mapping[str, str]
+        self, entry: Entry, path: str, body: bytes | None, headers: Mapping[str, str]
     ) -> aiohttp.ClientResponse:
-        """With a single URL, the monitor detects no frozen node, so a POST without a response is hedged."""
+        """The monitor detects no frozen node behind a load balancer, so a POST without a response is hedged.
+
+        While the URL's probes are late, its link or its node is overloaded, and a hedge would only add to that.
+        """
+        url = entry.url
         send = functools.partial(
             self._pool.session.request,
             headers=headers,
@@ -226,16 +236,19 @@ class EventStream:
         call = send(
             "GET" if body is None else "POST", url + path, data=body, middlewares=[self._submission.observe_request]
         )
-        if body is None or len(self._pool.entries) > 1:
+        if body is None:
             return await call
         if is_by_id := bool(self.request_id and get_upload_time_s(body)):  # That needs a majority, but no upload.
             path, body = f"/v1/requests/{self.request_id}/stream", None
-        hedge_lock = asyncio.Lock()
+        hedge_lock, accepted_hedges = asyncio.Lock(), list[aiohttp.ClientResponse]()
 
         async def send_hedge() -> aiohttp.ClientResponse | None:
-            async with hedge_lock:
+            if entry.round_trips_s and entry.round_trips_s[-1] > MAX_NETWORK_ROUND_TRIP_S:
+                return None
+            async with contextlib.nullcontext() if self.request_id else hedge_lock:
                 response = await send("GET" if is_by_id else "POST", url + path, data=body)
             if response.status == 200:
+                accepted_hedges.append(response)
                 return response
             if response.status < 500:
                 self._submission.record_response(response)
@@ -250,14 +263,16 @@ class EventStream:
                     pass
             return response
 
-        hedge = asyncio.create_task(repeat_hedge(send_hedge, HEDGE_TIMEOUT_S, get_upload_time_s(body)))
+        interval_s = HEDGE_TIMEOUT_S / (CONCURRENT_RESUME_HEDGE_COUNT if self.request_id else 1)
+        hedge = asyncio.create_task(repeat_hedge(send_hedge, interval_s, get_upload_time_s(body)))
         response = None
         try:
             response = await run_with_hedge(send_original(), hedge)
             return response
         finally:
-            if hedge.done() and not hedge.cancelled() and hedge.result() is not response:
-                hedge.result().close()
+            for each in accepted_hedges:
+                if each is not response:
+                    each.close()
 
     def _get_resume_state(self) -> bytes:
         return max(self._resume_state, self._connection.parser.get_resume_state() if self._connection else b"", key=len)

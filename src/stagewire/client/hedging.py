@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from time import monotonic
 from typing import TypeVar
 
 from stagewire.api.body_reader import BODY_TOTAL_TIMEOUT_S, SMALL_BODY_BYTES
@@ -11,6 +10,8 @@ from stagewire.client.entry_pool import release_frames
 
 # Two entry nodes with a client each both compute the request, so a duplicate stays open only for this long.
 HEDGE_TIMEOUT_S = 5.0
+# Each hedge may reach the same frozen node, and 18 s remain for a resume after its stream's timeout.
+CONCURRENT_RESUME_HEDGE_COUNT = 3
 
 T = TypeVar("T")
 
@@ -41,13 +42,22 @@ async def repeat_hedge(send: Callable[[], Awaitable[T | None]], interval_s: floa
 
     Behind a load balancer, other nodes answer the probes of a frozen one, so only a duplicate can find its request.
     """
-    sent_at = monotonic() + max(0.0, min_delay_s - interval_s)
-    while True:
-        await asyncio.sleep(sent_at + interval_s - monotonic())
-        sent_at = monotonic()
+    result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+
+    async def send_once() -> None:
         try:
             async with asyncio.timeout(HEDGE_TIMEOUT_S):
-                if (result := await send()) is not None:
-                    return result
+                if (value := await send()) is not None and not result.done():
+                    result.set_result(value)
         except CONNECTION_ERRORS as error:
             release_frames(error)
+
+    async with asyncio.TaskGroup() as group:
+        tasks: list[asyncio.Task[None]] = []
+        await asyncio.sleep(max(interval_s, min_delay_s))
+        while not result.done():
+            tasks = [*(task for task in tasks if not task.done()), group.create_task(send_once())]
+            await asyncio.wait([result], timeout=interval_s)
+        for task in tasks:
+            task.cancel()
+    return result.result()

@@ -16,11 +16,7 @@ from stagewire.client.hedging import get_upload_time_s, repeat_hedge, run_with_h
 from stagewire.client.liveness import ResponseTimeout, renew_timeout
 from stagewire.client.submission_retry import SubmissionRetry
 
-UNSTORED_HEDGE_INTERVAL_S = 15.0  # An answer with `store: false` is erased after 60 s, so four hedges can fetch it.
-
-
-class _StoreFlag(msgspec.Struct):
-    store: bool | None = None
+HEDGE_INTERVAL_S = 15.0  # An answer with `store: false` is erased after 60 s, so four hedges can fetch it.
 
 
 class HttpCall:
@@ -55,7 +51,7 @@ class HttpCall:
     async def fetch_response(self) -> HttpResponse:
         if not self._is_generation:
             return await self._pool.try_entries(self._send_attempt)
-        hedge = asyncio.create_task(repeat_hedge(self._send_hedge, UNSTORED_HEDGE_INTERVAL_S, 0.0))
+        hedge = asyncio.create_task(repeat_hedge(self._send_hedge, HEDGE_INTERVAL_S, 0.0))
         hedge.add_done_callback(self._collect_response)
         try:
             return await run_with_hedge(self._retry.repeat_call(self._submit_prompt), self._hedge_response)
@@ -105,7 +101,7 @@ class HttpCall:
 
     async def _send_hedge(self) -> HttpResponse | None:
         """Large bodies are not hedged, because their repeated uploads would saturate a slow link."""
-        if self._sent_entry is None or get_upload_time_s(self._body) or _is_stored(self._body or b""):
+        if self._sent_entry is None or get_upload_time_s(self._body):
             return None
         async with self._pool.session.post(
             self._sent_entry.url + self._path,
@@ -166,13 +162,6 @@ class HttpCall:
             return _create_deletion_response(self._route)
         self._has_server_error |= error.is_retryable
         raise error
-
-
-def _is_stored(body: bytes) -> bool:
-    try:
-        return msgspec.json.decode(body.decode("utf-8-sig"), type=_StoreFlag, strict=False).store is not False
-    except (UnicodeError, msgspec.DecodeError, RecursionError):
-        return True  # The entry node refuses it.
 
 
 def _create_deletion_response(route: PurePosixPath) -> HttpResponse:

@@ -1,0 +1,19 @@
+# Two nodes that preferred different groups both accepted one idempotency key
+
+**Found by** the project's own records. `verify` reported a key with two ids in `benchmarks/saturation.py`, on 16 starved cores with no fault.
+
+**That report was false.** The stores showed that the second id was never recorded: its attempt had started during a write that then
+failed, and no client got its tokens. The check counted every `attempt_started`. A node now logs `acceptance_failed`, which cancels its own
+earlier attempts in the check. A later attempt, another node's, a takeover or an outcome still counts, and the last two did not before.
+
+**The run did show a race.** Starved nodes had created 27 extra groups, and prompts waited for over 10 s between their search and their write. One node
+prepared a key in its group, and waited for admission. The retry's node preferred another group, read the first, and found nothing. Both wrote.
+That needs no partition, and affects a caller's own key too.
+
+**Fix.** The search writes an absence to the shard's other groups, which overrides a waiting ballot and a write that only a minority has. A node
+whose ballot was overridden searches again before it writes, and answers 503 if it finds the key.
+
+**Tests.** `tests/entry/test_concurrent_groups.py`: 14 of the race's 16 cases failed before.
+
+**Cost.** While a shard has several open groups, as after a partition, a keyed prompt waits for one more round trip and two more fsyncs. A group
+without a majority cannot be fenced, so a best-effort key can still run twice there.
