@@ -13,7 +13,10 @@ That needs no partition, and affects a caller's own key too.
 **Fix.** The search writes an absence to the shard's other groups, which overrides a waiting ballot and a write that only a minority has. A node
 whose ballot was overridden searches again before it writes, and answers 503 if it finds the key.
 
+An independent tester (a model) found the race at the same time, with 25 of 40 keys across one cut link. That script still failed: in a
+group of two, one member's absence excluded a run, but fenced nothing. That member is now written to as well, which is safe because it is in every majority.
+
 **Tests.** `tests/entry/test_concurrent_groups.py`: 14 of the race's 16 cases failed before.
 
 **Cost.** While a shard has several open groups, as after a partition, a keyed prompt waits for one more round trip and two more fsyncs. A group
-without a majority cannot be fenced, so a best-effort key can still run twice there.
+of which too few members answer cannot be fenced, so a best-effort key can still run twice there.

@@ -26,12 +26,21 @@ def create_second_group(cluster, key):
     return first, second
 
 
+async def search_groups(unread_ids):
+    return bool(unread_ids)
+
+
 async def accept_key(node, key, delay_s):
     """Return the request's id, or None. `delay_s` is the wait for admission."""
     with suppress(UnavailableError):
         location = await node.log.locate_request(key, is_idempotent=True)
         await asyncio.sleep(delay_s)
-        return (location.existing or await node.log.create_request(location, b"prompt")).request_id
+        return (location.existing or await node.log.create_request(location, b"prompt", search_groups)).request_id
+
+
+async def submit_own_key(entry, record):
+    with suppress(UnavailableError):
+        return await entry.node.service.submit_request(record, is_idempotent=True)
 
 
 @pytest.mark.parametrize("delays_s", [(3, 0), (3, 1), (1, 3), (0, 0)])
@@ -48,12 +57,30 @@ def test_key_is_accepted_once(delays_s, offset_s):
         assert len(lookup.requests) == 1
 
 
+@pytest.mark.parametrize("offset_s", [0, 0.001, 0.002, 0.004, 0.5])
+def test_own_key_is_accepted_once_by_two_nodes_that_reach_only_a_third(offset_s):
+    with EntryCluster().start() as cluster:
+        first, _, last = cluster.entries
+        cluster.network.partition([first.host], [last.host])
+        cluster.world.run_for(10)
+        tasks = []
+        for index in range(8):
+            record = cluster.create_record(f"key-{index}", max_tokens=1)
+            for entry in (first, last):
+                tasks.append(entry.process.spawn(submit_own_key(entry, record)))
+                cluster.world.run_for(offset_s)
+        cluster.wait_until(lambda: all(task.done() for task in tasks))
+        cluster.world.run_for(10)
+        assert any(task.result() for task in tasks)
+        assert all(len(cluster.get_finish_events(f"key-{index}")) <= 1 for index in range(8))
+
+
 def test_attempt_during_a_failed_acceptance_is_no_second_run():
     with EntryCluster().start(entry_count=5) as cluster:
         entry = cluster.entries[0]
         cluster.create_groups(entry, ["key"])
 
-        async def fail_write(location, record):
+        async def fail_write(*arguments):
             await asyncio.sleep(0.5)
             raise UnavailableError("insufficient_entry_nodes", "no majority")
 

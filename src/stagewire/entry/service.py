@@ -20,7 +20,7 @@ from stagewire.entry.records import RequestRecord, encode_record, load_record
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, Location, StoredRequest
-from stagewire.entry.request_log.request_log import RequestLog
+from stagewire.entry.request_log.request_log import GroupSearch, RequestLog
 from stagewire.entry.requests.access import check_stored, open_request
 from stagewire.entry.requests.driver import Phase
 from stagewire.entry.requests.finish_reporter import FinishedRequest
@@ -114,6 +114,12 @@ class EntryService:
                 if is_idempotent and (acceptance := self._key_search.find_local_acceptance(key)):
                     return await self._resumer.resume_accepted(record, resume, acceptance)
             raise
+        has_doubt = False
+
+        async def search_groups(unread_ids: list[str]) -> bool:
+            search = await self._key_search.search_key(key, unread_ids)
+            return bool(search.acceptance or search.has_tombstone or (search.doubt and not has_doubt))
+
         if is_idempotent and location.existing is None:
             search = await self._key_search.search_key(key, location.unread_ids)
             try:
@@ -128,12 +134,12 @@ class EntryService:
                 error.may_exist = True
                 raise
             if search.doubt:  # A DELETE of the key's other run could not retire a shared namespace of this one.
-                record, location.may_exist = replace(record, cache_namespace=key), True
+                record, location.may_exist, has_doubt = replace(record, cache_namespace=key), True, True
         request_id = location.request_id
         stored = self._table.observe_request(location.existing)
         if stored is None:
             record = replace(record, request_id=request_id, min_retention_s=self._retention_s)
-            stored = await self._accept_request(record, location, is_idempotent, check_quota)
+            stored = await self._accept_request(record, location, search_groups if is_idempotent else None, check_quota)
         try:
             if (driver := self._drivers.get(request_id)) and driver.phase is Phase.RECORDED:
                 return self._resumer.attach_client(driver, resume)
@@ -154,7 +160,7 @@ class EntryService:
         self,
         record: RequestRecord,
         location: Location,
-        is_idempotent: bool,
+        search_groups: GroupSearch | None,
         check_quota: Callable[[RequestRecord], None],
     ) -> StoredRequest:
         """Return the recorded request. Its stream starts during the write, but no client sees a token before."""
@@ -173,13 +179,13 @@ class EntryService:
             self.demand.record_acceptance(record, driver.uncached_count)
         try:
             with driver.expect_client() if driver else nullcontext():
-                stored = await self.log.create_request(location, encode_record(record))
+                stored = await self.log.create_request(location, encode_record(record), search_groups)
         except BaseException as error:
             if isinstance(error, UnavailableError):
                 error.may_exist = True
             if driver and driver.phase is Phase.ACCEPTING:
                 self.actor.system.environment.log.write_event("acceptance_failed", request_id=record.request_id)
-            if driver and isinstance(error, UnavailableError) and not is_idempotent:  # No retry can resume it.
+            if driver and isinstance(error, UnavailableError) and not search_groups:  # No retry can resume it.
                 driver.withdraw_request(error)
             elif driver:
                 driver.release_request()

@@ -73,7 +73,6 @@ class Location:
     # The remaining fields are for the log.
     group_id: str = ""
     owned_ballot: OwnedBallot | None = None
-    is_idempotent: bool = False
 
 
 @dataclass(slots=True)

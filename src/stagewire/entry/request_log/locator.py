@@ -131,19 +131,12 @@ class Locator:
             request = max(requests, key=lambda each: each.is_deleted)
             return Location(request.request_id, request)
         location = Location(
-            format_request_id(key, group_id), None, True, lookup.unread_ids, group_id, result.owned_ballot, True
+            format_request_id(key, group_id), None, True, lookup.unread_ids, group_id, result.owned_ballot
         )
         with suppress(UnavailableError):
             self.check_absence(group_id)
             location.may_exist = lookup.error_message is not None
         return location
-
-    async def confirm_absence(self, key: str, location: Location) -> None:
-        """Search again for a key whose ballot was lost. Raise `UnavailableError` if another group may have it now."""
-        if location.is_idempotent:
-            lookup = await self.look_up_key(key, location.group_id, must_fence=True)
-            if lookup.requests or not set(lookup.unread_ids) <= set(location.unread_ids):
-                raise create_unavailable_error("another entry node may just have accepted the idempotency key; retry")
 
     async def choose_group(self, shard: int) -> View:
         """Return the preferred group that can accept a request."""

@@ -107,6 +107,31 @@ class Proposer:
 
         return await self._retry(group_id, update)
 
+    async def fence_register(self, view: View, key: str) -> bool:
+        """Return whether the register is absent, and no earlier ballot can create it any more.
+
+        That needs only a member of each majority, so one member of two suffices.
+        """
+        calls, min_count, counter = self._context.calls, len(view.members) - view.majority + 1, 1
+
+        def get_delay_s(replies: dict[StoreId, AnyReply]) -> float:
+            return 0.0 if len(replies) >= min_count else math.inf
+
+        for _ in range(MIN_ATTEMPT_COUNT):
+            ballot = self._create_ballot(view, counter)
+            prepare = Prepare(view.group_id, view.view_id, key, ballot, False)
+            try:
+                replies = await calls.call_members(view, prepare, get_delay_s, min_count)
+                if any(register.value for register in _get_registers(replies).values()):
+                    return False
+                accept = Accept(view.group_id, view.view_id, key, ballot, False, None)
+                return not _get_registers(await calls.call_members(view, accept, get_delay_s, min_count))
+            except QuorumError as error:
+                if not error.ballot_counter:
+                    break
+                counter = error.ballot_counter + 1
+        return False
+
     async def write_tombstone(self, group_id: str, key: str, tombstone: Value) -> None:
         async def publish(view: View, counter: int) -> Result:
             check_copy_count(view)
@@ -154,6 +179,11 @@ class Proposer:
         allowance_s = self._context.stores.get_stall_allowance_s()
         return RETRY_TIMEOUT_S + VIEW_CHANGE_ROUND_TRIPS * self._get_round_trip_s(view) + allowance_s
 
+    def _create_ballot(self, view: View, counter: int) -> Ballot:
+        """With the group time as its counter, a later round rarely needs a second attempt."""
+        time_ms = int(1000 * self._views.estimate_time_s(view.group_id))
+        return max(counter, time_ms), self._context.create_random_id(), 0
+
     async def _run_round(
         self,
         view: View,
@@ -163,9 +193,7 @@ class Proposer:
         is_creation: bool = False,
         confirm_absence: Callable[[], Awaitable[None]] | None = None,
     ) -> Result:
-        # With the group time as its counter, a later round rarely needs a second attempt.
-        time_ms = int(1000 * self._views.estimate_time_s(view.group_id))
-        ballot = (max(counter, time_ms), self._context.create_random_id(), 0)
+        ballot = self._create_ballot(view, counter)
         prepare = Prepare(view.group_id, view.view_id, key, ballot, is_creation)
         registers = _get_registers(await self._call_majority(view, prepare))
         if result := await self._confirm_decision(view, key, registers):

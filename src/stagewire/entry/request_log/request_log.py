@@ -1,7 +1,7 @@
 """The replicated log of accepted requests, as the rest of an entry node uses it. docs/request-log.md has the rules."""
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -43,6 +43,8 @@ from stagewire.errors import UsageError
 FORGET_TIMEOUT_S = 10.0
 
 T = TypeVar("T")
+# Returns whether a key may exist, given its ids in the groups that have no majority.
+GroupSearch = Callable[[list[str]], Awaitable[bool]]
 
 
 class _LogActor(LargeCallActor):
@@ -159,12 +161,38 @@ class RequestLog:
         location.may_exist |= error_message is not None
         return location
 
-    async def create_request(self, location: Location, record: bytes) -> StoredRequest:
-        """Return once a majority has fsynced `record`, or return the request that a concurrent retry created."""
-        value = self.context.create_value(
-            location.group_id, self.context.create_nonce(location.group_id), Content(record)
+    async def create_request(
+        self, location: Location, record: bytes, search_groups: GroupSearch | None = None
+    ) -> StoredRequest:
+        """Return once a majority has fsynced `record`, or return the request that a concurrent retry created.
+
+        An idempotent key needs `search_groups`. If its ballot was lost, the shard's other groups are searched again.
+        """
+        key, group_id = parse_request_id(location.request_id)[0], location.group_id
+        value = self.context.create_value(group_id, self.context.create_nonce(group_id), Content(record))
+        ballot, location.owned_ballot = location.owned_ballot, None
+
+        def add_request(known: Value | None) -> Value | None:
+            return known or (value if self._groups.admits_new_requests(self._views.views[group_id]) else None)
+
+        async def confirm_absence() -> None:
+            if search_groups:
+                lookup = await self._locator.look_up_key(key, group_id, must_fence=True)
+                if lookup.requests or await search_groups(lookup.unread_ids):
+                    raise create_unavailable_error("another entry node may just have accepted the same key; retry")
+
+        owned = (ballot, None) if ballot else None
+        result = await self._proposer.update_register(
+            group_id, key, add_request, is_creation=True, owned=owned, confirm_absence=confirm_absence
         )
-        return await self._create_value(location, value)
+        if (request := decode_result(result, key, group_id)) is None:
+            raise create_unavailable_error(f"group {group_id} of the request log has just closed or retired; retry")
+        request.is_created_here = request.nonce == value.nonce
+        return request
+
+    async def fence_key(self, key: str, view: View) -> bool:
+        """As `Proposer.fence_register`."""
+        return await self._proposer.fence_register(view, key)
 
     async def read_request(self, request_id: str) -> StoredRequest | None:
         """Return the request or its tombstone, or None if it certainly does not exist. Complete a pending decision.
@@ -375,26 +403,6 @@ class RequestLog:
             "request_log_writable": float(store.is_writable),
             "stores_writable": len(self.stores.list_writable_stores()),
         }
-
-    async def _create_value(self, location: Location, value: Value) -> StoredRequest:
-        key, group_id = parse_request_id(location.request_id)[0], location.group_id
-        ballot, location.owned_ballot = location.owned_ballot, None
-
-        def add_request(known: Value | None) -> Value | None:
-            return known or (value if self._groups.admits_new_requests(self._views.views[group_id]) else None)
-
-        result = await self._proposer.update_register(
-            group_id,
-            key,
-            add_request,
-            is_creation=True,
-            owned=(ballot, None) if ballot else None,
-            confirm_absence=lambda: self._locator.confirm_absence(key, location),
-        )
-        if (request := decode_result(result, key, group_id)) is None:
-            raise create_unavailable_error(f"group {group_id} of the request log has just closed or retired; retry")
-        request.is_created_here = request.nonce == value.nonce
-        return request
 
     def _find_view(self, request_id: str) -> View | None:
         key, group_id = parse_request_id(request_id)

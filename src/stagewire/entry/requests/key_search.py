@@ -82,7 +82,7 @@ class KeySearch:
             acceptance = Acceptance(ended.request_id, ended.digest, tuple(sorted(store_ids)))
         absent_count = sum(trace.state == RowState.ABSENT and trace.view_id == view.view_id for trace in traces)
         doubt = None
-        if len(view.members) - absent_count >= view.majority:
+        if len(view.members) - absent_count >= view.majority or not await self._actor.log.fence_key(key, view):
             doubt = self._groups.describe_group(view).message
         elif self._pending_imports.is_pending(group_id):
             doubt = f"group {group_id} of the request log is importing the rows of an entry node; retry"
