@@ -10,6 +10,7 @@ from stagewire.entry.errors import UnavailableError
 from stagewire.entry.requests.key_search import Acceptance
 from tests.api.test_item_references import FOLLOW_UP, QUESTION, create_reference, post_input
 from tests.support.http_api import API_KEY
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 async def create_body(api, **fields):
@@ -80,3 +81,14 @@ async def test_returned_items_are_used_only_if_signed_and_not_known_as_deleted(a
     resumed = await send_body(api, body, parser.get_resume_state() + b"\n" + items, headers)
     assert resumed.status == (503 if change else 200)
     assert b":items" not in await resumed.read()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only an unfinished request has a local acceptance")
+async def test_retry_of_an_ended_request_needs_no_lookup_of_its_references(api):
+    _, body = await create_body(api)
+    expected = await (await send_body(api, body)).json()
+    fail_lookups(api)
+    response = await send_body(api, body)
+    with expect_symptom(match="503"):
+        assert response.status == 200
+    assert await response.json() == expected

@@ -105,3 +105,21 @@ def test_unstored_request_is_counted_although_its_node_is_silent_until_after_the
         cluster.world.run_for(15)
         [event] = cluster.world.get_events("request_finished")
         assert event["completion_tokens"] == 30
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the members read an open claim's row only after 2 s")
+def test_request_is_counted_although_it_is_deleted_just_after_its_node_fell_silent():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        cluster.accept_request(entry, "request")
+        assert cluster.world.run_until(lambda: not entry.node.service.list_active_states(), 5, interval_s=0)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.1), list_hosts(others), [entry.host], one_way=True)
+        cluster.world.run_for(0.05)
+        cluster.isolate_machines(entry)
+        entry.process.kill()
+        cluster.delete_request(others[0], "request")
+        cluster.network.heal()
+        cluster.restart_entry(entry)
+        cluster.world.run_for(15)
+        with expect_symptom():
+            assert len(cluster.world.get_events("request_finished")) == 1
