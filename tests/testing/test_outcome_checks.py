@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+from contextlib import closing
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -12,7 +13,7 @@ from stagewire.client.events import ServerEvent
 from stagewire.entry.request_log.ids import GROUP_ID_LENGTH, format_request_id
 from stagewire.testing import recording, reference_comparison
 from stagewire.testing.checks import describe_item_mismatch
-from stagewire.testing.history import FaultRecord, StreamRecord, ToolCall
+from stagewire.testing.history import FaultRecord, HistoryWriter, StreamRecord, ToolCall, load_history
 from stagewire.testing.promises import verify_promises
 from tests.support.histories import CONFIG, build_attempt_event, build_history, build_stream
 
@@ -138,3 +139,18 @@ def test_comparison_survives_the_loss_of_its_workers(monkeypatch):
     for worker in set(multiprocessing.active_children()) - other_children:
         worker.kill()
     assert [mismatch is None for mismatch in mismatches] == [True] * 199 + [False]
+
+
+@pytest.mark.parametrize(("faults", "expected"), [([], []), ([KILL], []), ([LATER_KILL], ["durability"])])
+def test_outage_explains_an_error_only_without_a_fault_list(faults, expected):
+    stream = build_stream(outcome="failed", error_code="generation_failed")
+    assert list_failures(stream, faults=faults, outage=range(1, 3)) == expected
+
+
+def test_empty_fault_list_excuses_nothing(tmp_path):
+    history = build_history(build_stream(outcome="failed", error_code="generation_failed"), outage=range(1, 3))
+    with closing(HistoryWriter(path := tmp_path / "history.jsonl")) as writer:
+        for record in (*history.starts, *history.streams, *history.cluster_samples, *history.ends):
+            writer.write_record(record)
+    (fault_path := tmp_path / "faults.jsonl").touch()
+    assert verify_promises(load_history([path], [fault_path]), [])[0].status == "fail"

@@ -231,6 +231,8 @@ def load_history(paths: Iterable[Path], fault_paths: Iterable[Path] = ()) -> His
         records += file_records
     for path in dict.fromkeys(fault_paths):
         records += _decode_lines(path, FaultRecord)
+        for start in (record for record in records if isinstance(record, RunStart)):
+            start.is_fault_list_complete = True
     history = History()
     lists: dict[type, list[Any]] = {
         RunStart: history.starts,

@@ -38,7 +38,7 @@ def verify_promises(
     outages = _find_sampled_intervals(history, is_ready=False)
     # A run without a fault list may still have faults, which only the nodes' logs and the cluster samples show.
     deaths = [(event["time"] - checks.MAX_STALL_S, event["time"]) for event in select_events(events, "member_dead")]
-    faulty = merge_intervals([*_list_fault_intervals(history), *outages, *(() if _has_fault_list(history) else deaths)])
+    faulty = _list_fault_intervals(history) if _has_fault_list(history) else merge_intervals([*outages, *deaths])
     return [
         _verify_durability(history, events, faulty),
         _verify_output(history, differences),
