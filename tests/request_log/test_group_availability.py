@@ -40,19 +40,20 @@ def reboot_node(cluster, node):
     return cluster.restart_node(node)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a group of two grows to members that its creator lacks")
-def test_partial_partition_creates_a_bounded_number_of_groups():
-    with LogCluster().start(5) as cluster:
-        node, _, *others = cluster.nodes
-        complete_requests(node, 1)
+@pytest.mark.parametrize("has_group", [True, False])
+@pytest.mark.parametrize(("node_count", "reached_count"), [(5, 1), (7, 1), (9, 2), (12, 3)])
+def test_partial_partition_creates_a_bounded_number_of_groups(node_count, reached_count, has_group):
+    with LogCluster().start(node_count) as cluster:
+        node, others = cluster.nodes[0], cluster.nodes[1 + reached_count :]
+        complete_requests(node, int(has_group))
         cluster.network.partition([node.host], [other.host for other in others])
         cluster.world.run_for(10)
         for key in itertools.islice(generate_keys(0, "during"), 20):
-            with expect_symptom(UnavailableError):
-                node.complete_request(key)
+            node.complete_request(key)
             cluster.world.run_for(3)
-        with expect_symptom():
-            assert len(node.log.context.views.active_views) <= 3
+        assert len(node.log.context.views.active_views) <= 3
+        cluster.network.heal()
+        cluster.wait_until_stable()
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="all views change at once, and overload one disk")
@@ -72,20 +73,20 @@ def test_groups_answer_after_a_reboot_beside_a_slow_disk():
             assert unavailable_count == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a view of two needs the votes of both members")
-def test_five_nodes_survive_one_loss_during_a_partition():
+@pytest.mark.parametrize("duration_s", [0, 120])
+def test_five_nodes_survive_one_loss_during_a_partition(duration_s):
     with LogCluster().start(5) as cluster:
         *_, survivor, lost = cluster.nodes
         complete_requests(survivor, 1)
         cluster.isolate_nodes(survivor, lost)
         cluster.world.run_for(10)
         request = survivor.create_request(next(generate_keys(0, "during")))
+        cluster.world.run_for(duration_s)
         lost.lose_power()
         cluster.network.heal()
         cluster.start_node()
         cluster.world.run_for(90)
-        with expect_symptom(UnavailableError, "forget"):
-            assert survivor.read_request(request).content == request.content
+        assert survivor.read_request(request).content == request.content
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a member that answers status calls counts as a voter")

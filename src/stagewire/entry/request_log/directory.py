@@ -54,6 +54,7 @@ class Peer:
     status_asked_at: float = 0.0  # `status` is no older than this.
     started_at: float = 0.0  # Unix seconds, by its own clock.
     discovered_at: float = 0.0  # By this node's monotonic clock.
+    reached_stores: frozenset[StoreId] = frozenset()  # The other stores that answer it.
     is_new: bool = True  # No call for its status has ended yet.
     status_requested: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -216,7 +217,8 @@ class StoreDirectory:
             peer.status_requested.set()
         views = self._views.list_differing_views(request.shard_digests)
         old_roster = self._old_roster.get_differing_state(request.old_roster_digest)
-        return StatusReply(self.local_peer.status, self.uptime_s, self.local_peer.started_at, views, old_roster)
+        local_peer, reached_stores = self.local_peer, frozenset(self.responsive_peers)
+        return StatusReply(local_peer.status, self.uptime_s, local_peer.started_at, views, old_roster, reached_stores)
 
     def report_failed_call(self, peer: Peer, sent_at: float) -> bool:
         """Return whether it counts. It does not if this node has stalled since, so that the reply may be unread."""
@@ -304,7 +306,7 @@ class StoreDirectory:
         reply = await self._actor.call(peer.log_address, request, StatusReply, self.get_call_timeout_s(peer))
         # The minimum, since a sample includes the peer's queue. The estimate rises slowly if the link slows down.
         peer.round_trip_s = min(self._clock.now() - sent_at, 2 * peer.round_trip_s + 0.02, MAX_ROUND_TRIP_S)
-        store_id, peer.started_at = reply.status.store_id, reply.started_at
+        store_id, peer.started_at, peer.reached_stores = reply.status.store_id, reply.started_at, reply.reached_stores
         self._views.learn_views(reply.views, store_id)
         if reply.old_roster is not None:
             self._old_roster.merge_state(reply.old_roster)

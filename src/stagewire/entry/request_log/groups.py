@@ -2,10 +2,10 @@
 
 from collections.abc import Collection
 
-from stagewire.entry.request_log.directory import StoreDirectory
+from stagewire.entry.request_log.directory import Peer, StoreDirectory
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, BlockedGroup, StoreId
 from stagewire.entry.request_log.view_table import ViewTable
-from stagewire.entry.request_log.views import Member, View
+from stagewire.entry.request_log.views import Member, View, choose_members
 
 RECONNECT_TIME_S = 0.5  # A store that failed a call this recently may only have been late.
 MAX_CLOSED_GROUP_COUNT = 8  # Of one shard. Each costs a keyed prompt a read, and a reboot a view change.
@@ -42,6 +42,46 @@ class GroupMonitor:
 
     def can_accept_requests(self, view: View) -> bool:
         return self.admits_new_requests(view) and self.has_writable_majority(view)
+
+    def add_witness(self, shard: int, members: tuple[Member, ...]) -> tuple[Member, ...]:
+        """Give a first view of two a third member from a majority that this node does not reach, as in a partition.
+
+        The two are still a majority. Once the third answers, the group survives the loss of either.
+        """
+        candidates = {
+            member
+            for view in (self._views.active_views.values() if len(members) == MIN_STORE_COUNT else ())
+            if len(missing := self.list_missing_members(view)) >= view.majority
+            for member in missing
+            if not self.is_forgotten(view, member)
+        }
+        return members + choose_members(shard, sorted(candidates, key=repr))[:1]
+
+    def is_witness(self, view: View, member: Member) -> bool:
+        """Return whether `member` has been silent since before the group's creation."""
+        silence_s = self._stores.get_failure_duration_s(member.store_id)
+        return view.epoch == 0 and silence_s >= self._views.get_time_s(view.group_id)
+
+    def choose_members(self, view: View) -> tuple[Member, ...]:
+        """Return the members that the group should have among the writable stores.
+
+        A shard's further group keeps its members while a node reaches a majority of them, but none of the shard's
+        preferred stores. That node would otherwise create another group after each change.
+        """
+        members = self._stores.choose_members(view.shard)
+        if members == view.members or len(view.members) <= MIN_STORE_COUNT:
+            return members
+        peers = [peer for each in view.members if (peer := self._stores.get_peer(each.store_id))]
+        is_intact = sum(peer.is_writable and not peer.is_draining for peer in peers) == len(view.members)
+        is_further = any(
+            other.rank < view.rank and self.can_accept_requests(other)
+            for other in self._views.list_shard_views(view.shard)
+        )
+        if is_intact and is_further and not view.is_closed:
+            for peer in self._stores.responsive_peers.values():
+                if _reaches_majority(peer, view.members) and not _reaches_majority(peer, members):
+                    return tuple(map(Peer.create_member, peers))
+        return members
 
     def is_forgotten(self, view: View, member: Member) -> bool:
         return (view.view_id, member.store_id) in self._stores.forgotten_members
@@ -113,3 +153,8 @@ class GroupMonitor:
             for view in self._views.active_views.values()
             if not self.has_majority(view) and not self.may_answer_soon(view)
         ]
+
+
+def _reaches_majority(peer: Peer, members: Collection[Member]) -> bool:
+    count = sum(each.store_id == peer.store_id or each.store_id in peer.reached_stores for each in members)
+    return count > len(members) // 2

@@ -165,8 +165,10 @@ class Locator:
 
     def create_group(self, shard: int, members: tuple[Member, ...]) -> View:
         for view in self._views.list_shard_views(shard):  # Another group of the same members would be no faster.
-            if view.members == members and self._groups.has_majority(view) and self._groups.admits_new_requests(view):
+            has_same_members = set(view.members).difference(self._groups.list_missing_members(view)) == set(members)
+            if has_same_members and self._groups.has_majority(view) and self._groups.admits_new_requests(view):
                 return view
+        members = self._groups.add_witness(shard, members)
         view = create_first_view(shard, self._views.get_next_generation(shard), members, self._context.retention_s)
         self._views.learn_views([TimedView(view, 0.0)])
         self._stores.announce(Announcement((TimedView(view, 0.0),)))

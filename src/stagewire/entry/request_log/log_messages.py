@@ -231,6 +231,7 @@ class StatusReply(Message, tag="log_status_reply"):
     started_at: float  # Unix seconds.
     views: list[TimedView]  # Of the shards whose digests differ.
     old_roster: RosterState | None  # If its digest differs.
+    reached_stores: frozenset[StoreId] = frozenset()  # The other stores that answer the sender.
 
 
 class AbsentMember(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -57,7 +57,7 @@ class ReadinessMonitor:
         self._is_repairing = is_interrupted or any(map(self._needs_repair, self._views.active_views.values()))
 
     def _needs_repair(self, view: View) -> bool:
-        chosen_members = self._stores.choose_members(view.shard)
+        chosen_members = self._groups.choose_members(view)
         if view.members == chosen_members or not self._groups.can_change_view(view):
             return False
         spare_count = sum(map(self._is_lasting, view.members)) - view.majority
@@ -76,7 +76,7 @@ class ReadinessMonitor:
 
     def _may_join(self, view: View) -> bool:
         member = self._stores.local_peer.create_member()
-        is_chosen = member in self._stores.choose_members(view.shard)
+        is_chosen = member in self._groups.choose_members(view)
         return is_chosen and member not in view.members and self._groups.can_change_view(view)
 
     def _handle_view(self, view: View) -> None:

@@ -71,7 +71,7 @@ class ViewChanger:
     def choose_successor_members(self, view: View, excluded: Collection[StoreId] = ()) -> tuple[Member, ...]:
         """A store that cannot write stays a member only if the group would otherwise have a single one."""
         stores = self._stores
-        if not excluded and len(members := stores.choose_members(view.shard)) >= MIN_STORE_COUNT:
+        if not excluded and len(members := self._groups.choose_members(view)) >= MIN_STORE_COUNT:
             return members
         peers = [peer for peer in stores.list_writable_stores() if peer.store_id not in excluded]
         if len(peers) < MIN_STORE_COUNT:
@@ -146,6 +146,8 @@ class ViewChanger:
                 return members
             if member.store_id in excluded or (peer is None and stores.is_reported_alive(member)):
                 is_due &= is_old  # Another member may reach it, and would add it again.
+            elif peer is None and len(members) < len(view.members) and self._groups.is_witness(view, member):
+                is_due &= is_old  # The partition may end, and a view of two survives no loss.
             elif not peer.is_writable if peer else not stores.is_replaced(view, member):
                 is_due &= stores.get_failure_duration_s(member.store_id) >= delay_s
         return members if is_due and len(members) >= MIN_STORE_COUNT else ()
