@@ -63,6 +63,24 @@ def test_member_fails_its_health_check_while_its_group_cannot_add_a_replacement(
         cluster.wait_until(lambda: set(cluster.count_copies([replacement])) == set(keys), 1)
 
 
+@pytest.mark.parametrize("reboot_count", [1, 2])
+def test_member_reports_a_repair_if_a_reboot_keeps_its_group_from_adding_a_replacement(reboot_count):
+    with LogCluster() as cluster:
+        lost, *members = cluster.start().nodes
+        for shard in range(4):
+            lost.complete_request(next(generate_keys(shard)))
+        for node in (lost, *members[:reboot_count]):
+            node.lose_power()
+        replacement = cluster.start_node()
+        cluster.world.run_for(8)
+        members[:reboot_count] = map(cluster.restart_node, members[:reboot_count])
+        cluster.world.run_for(15)
+        assert [node.log.readiness.reports_repair() for node in (*members, replacement)] == [True, True, False]
+        replacement.run(replacement.log.forget_store(lost.address))
+        cluster.wait_until_stable()
+        assert not any(node.log.readiness.reports_repair() for node in cluster.nodes)
+
+
 def test_survivors_of_a_lost_majority_pass_while_no_replacement_has_started():
     with EntryCluster().start(entry_count=8) as cluster:
         cluster.create_groups(cluster.entries[0], [f"key-{index}" for index in range(48)])

@@ -7,7 +7,7 @@ from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.transfer import RowTransfer
-from stagewire.entry.request_log.views import Member, View
+from stagewire.entry.request_log.views import Member, View, choose_members
 
 JOIN_TIMEOUT_S = 10.0  # If no group has added a node for this long, and it has nothing to copy, it has joined.
 
@@ -37,19 +37,26 @@ class ReadinessMonitor:
         It is the one that started last, on which all agree, so a load balancer keeps the others. That is also the
         replacement for which a rolling update waits. While a group cannot even add that node, its members say so.
         """
-        newest = max(self._stores.list_writable_stores(), key=_get_start_order, default=None)
-        if newest is not self._stores.local_peer:
-            views = self._views.active_views.values()
-            return newest is not None and any(self._blocks_replacement(view, newest) for view in views)
+        peers = self._stores.list_writable_stores()
+        if any(self._blocks_replacement(view, peers) for view in self._views.active_views.values()):
+            return True
+        if max(peers, key=_get_start_order, default=None) is not self._stores.local_peer:
+            return False
         self._update_repair_state()
         return self._is_repairing
 
-    def _blocks_replacement(self, view: View, newest: Peer) -> bool:
-        """Return whether this member has seen `newest` start after a loss in `view`, which now cannot add it."""
-        if view.get_member(newest.store_id) or not view.get_member(self._stores.local_peer.store_id):
+    def _blocks_replacement(self, view: View, peers: Collection[Peer]) -> bool:
+        """Return whether this store is a member of `view`, which cannot add one of `peers` that has started since."""
+        if not view.get_member(self._stores.local_peer.store_id) or self._groups.can_change_view(view):
             return False
-        has_seen_loss = any(self._stores.has_lost_store(each.store_id, newest.discovered_at) for each in view.members)
-        return has_seen_loss and not self._groups.can_change_view(view)
+        return any(self._is_newer(peer, view) for peer in peers if not view.get_member(peer.store_id))
+
+    def _is_newer(self, peer: Peer, view: View) -> bool:
+        """A member that has rebooted has seen no loss. But `view` would include an older store that it prefers."""
+        if any(self._stores.has_lost_store(each.store_id, peer.discovered_at) for each in view.members):
+            return True
+        member = peer.create_member()
+        return member in choose_members(view.shard, (*view.members, member))
 
     def _update_repair_state(self) -> None:
         """A store that is alive but late, as behind a saturated link, interrupts a repair and does not end it."""
