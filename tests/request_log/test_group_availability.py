@@ -104,7 +104,6 @@ def test_group_whose_voter_cannot_write_answers_or_is_reported():
             assert blocked_count == unavailable_count
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a store with staged rows does not count as needed")
 def test_drain_of_joining_nodes_blocks_no_group():
     with LogCluster().start(2) as cluster:
         node, slow = cluster.nodes
@@ -126,6 +125,4 @@ def test_drain_of_joining_nodes_blocks_no_group():
             each.process.spawn(drain_node(each))
         cluster.wait_until(lambda: cluster.nodes == [node, slow], 120)
         cluster.world.run_for(70)
-        unavailable_count = count_unavailable_requests(cluster, node, requests)
-        with expect_symptom():
-            assert unavailable_count == 0
+        assert count_unavailable_requests(cluster, node, requests) == 0

@@ -55,6 +55,30 @@ def test_clock_of_a_replaced_member_expires_no_answer_of_a_closed_group():
     assert run_replaced_member_during_outage(is_closed=True) == {"completed"}
 
 
+def test_clock_of_a_replaced_member_expires_no_answer_through_a_member_that_was_replaced_earlier():
+    with LogCluster(retention_s=60) as cluster:
+        request = cluster.start(7).nodes[0].complete_request("key", 60)
+        cluster.world.run_for(1)
+        replaced = cluster.list_members(request)[:2]
+        observer = cluster.list_members(request)[2]
+        for node in replaced:
+            node.lose_power()
+            cluster.wait_until(lambda: len(cluster.list_members(request, observer)) == 5)
+            cluster.world.run_for(1)
+        for node in (members := cluster.nodes):
+            node.lose_power()
+        replaced = [cluster.restart_node(node) for node in replaced]
+        cluster.isolate_nodes(*replaced)
+        cluster.world.run_for(65)
+        for node in members:
+            cluster.restart_node(node)
+        cluster.world.run_for(5)
+        cluster.network.heal()
+        wait_until_merged(cluster)
+        cluster.world.run_for(5)
+        assert {read_statuses(node, request)[0] for node in cluster.nodes} == {"completed"}
+
+
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the store takes its rows for another history's")
 def test_clock_of_a_replaced_member_expires_no_answer_of_a_group_that_closes_again_without_it():
     statuses = run_replaced_member_during_outage(is_closed=True, is_cut_off=True)

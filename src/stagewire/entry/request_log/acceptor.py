@@ -39,6 +39,7 @@ class AcceptorContext(NamedTuple):
     incarnation: int
     store_time_s: float
     is_writable: bool
+    is_draining: bool
     views: dict[str, TimedView]  # The latest that the node knows of each group that the transaction may use.
 
 
@@ -342,6 +343,8 @@ class Acceptor:
         if not self._has_member_incarnation(successor):
             return None
         if successor.view_id not in state.staged_offsets:
+            if self._context.is_draining and not state.view.get_member(self._context.store_id):  # It may exit now.
+                return None
             self.write_registers()
             if stage.required_digests and set(stage.required_digests).difference(
                 tables.read_digests(self.connection, state)

@@ -29,6 +29,7 @@ class LocalRows:
     def __init__(self, store: Store, views: ViewTable) -> None:
         self.groups: dict[str, GroupState] = {}  # As of the last transaction.
         self.unfinished_groups: dict[str, str] = {}  # The group id of each unfinished request of a member.
+        self.is_draining = False  # The store then joins no further group.
         self.subscribers: list[Callable[[RowChange], None]] = []
         # That an outcome is decided needs no fsync of its own. The next transaction records it, before anything else.
         self.publications: list[Publish] = []
@@ -72,7 +73,9 @@ class LocalRows:
         publications, self.publications = self.publications, []
         group_ids = [*group_ids, *(each.group_id for each in publications)]
         views = {group_id: self._views.get_timed_view(group_id) for group_id in group_ids}
-        context = AcceptorContext(store.store_id, store.incarnation, store.get_time_s(), store.is_writable, views)
+        context = AcceptorContext(
+            store.store_id, store.incarnation, store.get_time_s(), store.is_writable, self.is_draining, views
+        )
 
         def run_function(connection: sqlite3.Connection) -> tuple[T, Acceptor]:
             acceptor = Acceptor(connection, context)

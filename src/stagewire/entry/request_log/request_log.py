@@ -318,6 +318,7 @@ class RequestLog:
 
         If it `may_return`, it stays in the groups that would otherwise shrink, and that have a majority without it.
         """
+        self.context.rows.is_draining = True
         self.stores.begin_drain(may_return)
 
     def is_needed_by_request(self, request_id: str) -> bool:
@@ -338,6 +339,7 @@ class RequestLog:
             has_content = view.group_id in content_groups
             # A member's vote is needed even without content. If it left, the others might need `forget`.
             is_awaited = self._is_needed(view) and (has_content or view.get_member(self.store_id) is not None)
+            is_awaited |= self._may_be_chosen(view)
             if is_awaited and not self._groups.can_change_view(view):
                 return self._groups.describe_group(view).message
             if has_content and (is_awaited or self._groups.awaits_space(view)):
@@ -397,7 +399,14 @@ class RequestLog:
             return self._views.views.get(group_id)
         return next(iter(self._views.list_shard_views(get_shard(key))), None)
 
+    def _may_be_chosen(self, view: View) -> bool:
+        """Return whether this store has staged the rows of a successor of `view`, and so has agreed to be a member."""
+        state = self.context.rows.groups.get(view.group_id)
+        return state is not None and state.view.view_id == view.view_id and bool(state.staged_offsets)
+
     def _is_needed(self, view: View) -> bool:
+        if self._may_be_chosen(view):
+            return True
         if view.get_member(self.store_id) is None:
             return self._maintenance.has_rows_to_offer(view)
         # Of two members that start to drain together, at least one learns of the other's drain.
@@ -407,6 +416,6 @@ class RequestLog:
 
     def _can_leave(self, view: View) -> bool:
         if view.get_member(self.store_id) is None:
-            return self._groups.has_majority(view)
+            return self._groups.has_majority(view) or (self._may_be_chosen(view) and self._groups.can_change_view(view))
         members = self._actor.view_changer.choose_successor_members(view, [self.store_id])
         return bool(members) and self._groups.can_change_view(view)
