@@ -133,6 +133,18 @@ def test_group_without_a_majority_is_reported_until_its_stores_are_forgotten(clu
     assert survivor.process.run_until_complete(call).texts == client.stream.texts
 
 
+def test_group_that_waits_for_a_failing_disk_is_reported_without_a_forget_command(cluster):
+    start_cluster(cluster, 1)
+    _, failing, rebooted = cluster.entries
+    cluster.submit_request()
+    cluster.verify_completion()
+    failing.disk.failing_fsync_count = 10**9
+    rebooted.lose_power()
+    cluster.start_entry(rebooted.disk, host=rebooted.host)
+    problem = cluster.wait_for_problem("does not answer or write in time")
+    assert (failing.host in problem.remedy, problem.command) == (True, None)
+
+
 def test_rebooted_last_store_is_reported_without_a_forget_command(cluster):
     start_cluster(cluster, 1)
     last, *others = cluster.entries

@@ -7,7 +7,6 @@ import pytest
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.ids import SHARD_COUNT
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.request_log import LogCluster, generate_keys
 
 pytestmark = pytest.mark.extended
@@ -56,7 +55,6 @@ def test_partial_partition_creates_a_bounded_number_of_groups(node_count, reache
         cluster.wait_until_stable()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="all views change at once, and overload one disk")
 def test_groups_answer_after_a_reboot_beside_a_slow_disk():
     with LogCluster().start() as cluster:
         slow, node, rebooted = cluster.nodes
@@ -68,9 +66,7 @@ def test_groups_answer_after_a_reboot_beside_a_slow_disk():
         recovery_deadline = cluster.world.now + 30
         while cluster.world.now < recovery_deadline:  # Retried reads keep the slow disk's queue long.
             count_unavailable_requests(cluster, node, requests, 0.1)
-        unavailable_count = count_unavailable_requests(cluster, node, requests, 0.1)
-        with expect_symptom():
-            assert unavailable_count == 0
+        assert count_unavailable_requests(cluster, node, requests, 0.1) == 0
 
 
 @pytest.mark.parametrize("duration_s", [0, 120])
@@ -89,7 +85,6 @@ def test_five_nodes_survive_one_loss_during_a_partition(duration_s):
         assert survivor.read_request(request).content == request.content
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a member that answers status calls counts as a voter")
 def test_group_whose_voter_cannot_write_answers_or_is_reported():
     with LogCluster().start() as cluster:
         node, failing, rebooted = cluster.nodes
@@ -98,10 +93,41 @@ def test_group_whose_voter_cannot_write_answers_or_is_reported():
         cluster.world.run_for(5)
         reboot_node(cluster, rebooted)
         cluster.world.run_for(70)
-        unavailable_count = count_unavailable_requests(cluster, node, requests)
-        blocked_count = len(node.log.list_blocked_groups())
-        with expect_symptom():
-            assert blocked_count == unavailable_count
+        assert count_unavailable_requests(cluster, node, requests) == 0
+        for request in requests:
+            with pytest.raises(UnavailableError, match="check the disks"):
+                node.run(node.log.erase_request(request))
+        for each in cluster.nodes:
+            groups = each.log.list_blocked_groups()
+            assert {group.group_id for group in groups} == {request.group_id for request in requests}
+            assert not any(group.missing_addresses or "forget" in group.message for group in groups)
+        failing.disk.failing_fsync_count = 0
+        cluster.wait_until_stable()
+        assert not node.log.list_blocked_groups()
+
+
+def test_store_that_runs_behind_a_broken_link_is_not_proposed_for_forget():
+    with LogCluster().start(5) as cluster:
+        node, _, *others = cluster.nodes
+        complete_requests(node, 1)
+        cluster.network.partition([node.host], [other.host for other in others])
+        cluster.world.run_for(15)
+        (group,) = node.log.list_blocked_groups()
+        assert group.late_addresses and "forget" not in group.message
+
+
+@pytest.mark.parametrize("fsync_latency_s", [0.3, 1.0])
+def test_reads_succeed_and_the_repair_ends_beside_slow_fsyncs(fsync_latency_s):
+    with LogCluster().start() as cluster:
+        slow, node, rebooted = cluster.nodes
+        requests = complete_requests(node, SHARD_COUNT)
+        slow.disk.fsync_latency_s = fsync_latency_s
+        cluster.world.run_for(5)
+        reboot_node(cluster, rebooted)
+        deadline = cluster.world.now + 120 * fsync_latency_s
+        while not cluster.is_stable():
+            assert count_unavailable_requests(cluster, node, requests, 0.1) == 0
+            assert cluster.world.now < deadline
 
 
 def test_drain_of_joining_nodes_blocks_no_group():

@@ -224,7 +224,15 @@ def _find_entry_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
 
 
 def _find_blocked_groups(snapshot: ClusterSnapshot) -> Iterator[Problem]:
-    if not (groups := snapshot.blocked_groups):
+    if groups := [group for group in snapshot.blocked_groups if group.late_addresses]:
+        yield Problem(
+            "critical",
+            f"The requests of {format_count(len(groups), 'group')} of the request log can get 503, because an entry "
+            "node that is running does not answer or write in time.",
+            "Check the disks, the load and the network of the entry nodes at "
+            f"{format_list(sorted({address for group in groups for address in group.late_addresses}))}.",
+        )
+    if not (groups := [group for group in snapshot.blocked_groups if not group.late_addresses]):
         return
     addresses = sorted({address for group in groups for address in group.missing_addresses})
     subject = f"The requests of {format_count(len(groups), 'group')} of the request log get 503"

@@ -18,6 +18,7 @@ from stagewire.entry.request_log.log_messages import (
     ListRows,
     Prepare,
     Publish,
+    ReadRegister,
     RegisterOperation,
     RegisterReply,
     Rejection,
@@ -288,7 +289,9 @@ class Acceptor:
                 return RowsReply(list({(each.key, each.body_id, each.state): each for each in registers}.values()))
         if isinstance(operation, Publish):  # A store that may not vote still erases at once.
             self._merge_decided(operation.group_id, operation.key, operation.value)
-        if state.is_sealed or not self._is_proven(state):
+        # No successor is chosen while a majority has accepted none, so a promise alone refuses only writes.
+        is_refused = state.successor is not None if isinstance(operation, ReadRegister) else state.is_sealed
+        if is_refused or not self._is_proven(state):
             return None
         register = self._registers[operation.group_id, operation.key]
         if isinstance(operation, Publish):

@@ -1,6 +1,7 @@
 """What a node can tell about a group without a message. These estimates choose what to try, and never an answer."""
 
-from collections.abc import Collection
+import math
+from collections.abc import Callable, Collection
 
 from stagewire.entry.request_log.directory import Peer, StoreDirectory
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, BlockedGroup, StoreId
@@ -8,6 +9,7 @@ from stagewire.entry.request_log.view_table import ViewTable
 from stagewire.entry.request_log.views import Member, View, choose_members
 
 RECONNECT_TIME_S = 0.5  # A store that failed a call this recently may only have been late.
+MAX_OUTAGE_S = 5.0  # Then a group that waits for a view change is blocked, because its calls have timed out.
 MAX_CLOSED_GROUP_COUNT = 8  # Of one shard. Each costs a keyed prompt a read, and a reboot a view change.
 
 
@@ -15,6 +17,20 @@ class GroupMonitor:
     def __init__(self, stores: StoreDirectory, views: ViewTable) -> None:
         self._stores = stores
         self._views = views
+        self._outage_times_s: dict[int, float] = {}  # The uptime since which each view, by its id, has not served.
+
+    def update_outages(self, is_sealed: Callable[[View], bool]) -> None:
+        """A voter that answers may still be unable to vote, which only the duration of the outage shows."""
+        self._outage_times_s = {
+            view.view_id: self._outage_times_s.get(view.view_id, self._stores.uptime_s)
+            for view in self._views.active_views.values()
+            if is_sealed(view) or not self.has_majority(view) or self._awaits_unwritable_voter(view)
+        }
+
+    def _awaits_unwritable_voter(self, view: View) -> bool:
+        """Return whether a rebooted member makes the view change, which needs the vote of a store that cannot write."""
+        has_unproven_member = self.count_proven_members(view) + len(self.list_missing_members(view)) < len(view.members)
+        return has_unproven_member and self.count_proven_members(view, must_write=True) < view.majority
 
     def list_missing_members(self, view: View) -> list[Member]:
         return [member for member in view.members if self._stores.get_peer(member.store_id) is None]
@@ -127,31 +143,41 @@ class GroupMonitor:
         is_second_site = len(sites) == 1 and stores.local_peer.site not in sites
         return len(view.members) < min(len(peers), 3) or (is_second_site and any(p.site not in sites for p in peers))
 
+    def _list_lost_members(self, view: View, missing: list[Member]) -> list[Member]:
+        """Return the `missing` members that may not be running, unless the group can continue without them."""
+        stores = self._stores
+        lost = [each for each in missing if stores.is_isolated or not stores.is_reported_alive(each)]
+        late = [each.store_id for each in missing if each not in lost]
+        voters = [each.store_id for each in view.members if stores.get_peer(each.store_id)]
+        return [] if self.is_change_quorum(view, voters + late, self.count_proven_members(view) + len(late)) else lost
+
     def describe_group(self, view: View) -> BlockedGroup:
         """Describe why the group does not answer."""
-        name = f"group {view.group_id} of the request log"
+        name, late_addresses = f"group {view.group_id} of the request log", []
         missing = [member for member in self.list_missing_members(view) if not self.is_forgotten(view, member)]
-        if missing:
-            stores = ", ".join(f"store {member.store_id} at {member.address}" for member in missing)
+        if lost := self._list_lost_members(view, missing):
+            stores = ", ".join(f"store {member.store_id} at {member.address}" for member in lost)
             message = (
                 f"{name} has no majority without {stores}; restart those entry nodes with their data directories, "
                 "or, only for machines that are gone for good, run `stagewire forget ADDRESS`"
             )
-        elif len(view.members) == 1 and not self._stores.responsive_peers:
+        elif len(view.members) == 1 and not (missing or self._stores.responsive_peers):
             message = f"{name} has only this store, whose disk may have been restored; start another entry node"
         else:
-            addresses = [member.address for member in view.members]
+            late_addresses = [member.address for member in view.members]
             message = (
-                f"{name} has no majority that can write in time; retry, and check the disks and the load of the "
-                f"entry nodes at {', '.join(addresses)}"
+                f"{name} has no majority that can write in time; retry, and check the disks, the load and the network "
+                f"of the entry nodes at {', '.join(late_addresses)}"
             )
-        return BlockedGroup(view.group_id, view.shard, [member.address for member in missing], message)
+        addresses = [] if self.can_change_view(view) else [member.address for member in missing]
+        return BlockedGroup(view.group_id, view.shard, addresses, message, late_addresses)
 
     def list_blocked_groups(self) -> list[BlockedGroup]:
         return [
             self.describe_group(view)
             for view in self._views.active_views.values()
-            if not self.has_majority(view) and not self.may_answer_soon(view)
+            if not (self.has_majority(view) or self.may_answer_soon(view))
+            or self._stores.uptime_s - self._outage_times_s.get(view.view_id, math.inf) > MAX_OUTAGE_S
         ]
 
 

@@ -99,3 +99,4 @@ class BlockedGroup(msgspec.Struct, frozen=True):
     shard: int
     missing_addresses: list[str]  # Of the members that do not answer.
     message: str  # Names the missing stores and the remedy.
+    late_addresses: list[str] = []  # Of all members, if enough of them are running, so that `forget` is no remedy.

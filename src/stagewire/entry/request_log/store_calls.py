@@ -11,6 +11,7 @@ from stagewire.actor import Actor, CallError
 from stagewire.actor.messages import CONTROL_LANE
 from stagewire.entry.request_log.batching import Batcher, split_items
 from stagewire.entry.request_log.directory import Peer, StoreDirectory, wait_for_event
+from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S
 from stagewire.entry.request_log.interface import StoreId
 from stagewire.entry.request_log.large_calls import FETCH_LANE, PART_TIMEOUT_S
 from stagewire.entry.request_log.local_rows import LocalRows
@@ -26,6 +27,7 @@ from stagewire.entry.request_log.view_table import ViewTable
 from stagewire.entry.request_log.views import View
 
 MIN_BANDWIDTH_BYTES_PER_S = 2**20
+REPLY_TIME_HALF_LIFE_S = 10.0
 
 R = TypeVar("R", bound=AnyReply)
 
@@ -45,6 +47,7 @@ class StoreCalls:
         self._rows = rows
         self._clock = actor.system.environment.clock
         self._view_events: dict[asyncio.Event, str] = {}  # Each is set when the group with that id has a new view.
+        self._reply_times: dict[StoreId, tuple[float, float]] = {}  # Each store's longest recent one, and its end.
         views.subscribers.append(self._handle_view)
         self._batchers = {
             lane: Batcher[Peer, AnyOperation, AnyReply](actor, partial(self._send_operations, lane))
@@ -56,6 +59,23 @@ class StoreCalls:
     ) -> None:
         lane = CONTROL_LANE if isinstance(operation, RegisterOperation) else FETCH_LANE
         self._batchers[lane].submit_item(peer, operation, callback, operation.byte_count)
+
+    def get_reply_time_s(self, peer: Peer) -> float:
+        """Return how long the store's recent operations took. Unlike a status call, they wait for its disk."""
+        duration_s, ended_at = self._reply_times.get(peer.store_id, (0.0, self._clock.now()))
+        return duration_s * math.exp2((ended_at - self._clock.now()) / REPLY_TIME_HALF_LIFE_S)
+
+    @contextmanager
+    def _measure_reply_time(self, peer: Peer) -> Iterator[None]:
+        """A call to a store that has answered no status call meanwhile may have waited for a lost node instead."""
+        sent_at, has_replied = self._clock.now(), False
+        try:
+            yield
+            has_replied = True
+        finally:
+            duration_s = min(self._clock.now() - sent_at, DISK_TIMEOUT_S)
+            if (has_replied or peer.status_asked_at > sent_at) and duration_s > self.get_reply_time_s(peer):
+                self._reply_times[peer.store_id] = duration_s, self._clock.now()
 
     async def call_store(self, peer: Peer, operation: AnyOperation, reply_type: type[R]) -> R:
         future: asyncio.Future[AnyReply | None] = asyncio.get_running_loop().create_future()
@@ -135,13 +155,16 @@ class StoreCalls:
         self, lane: int, peer: Peer, operations: list[AnyOperation]
     ) -> Sequence[AnyReply | None]:
         if peer is self._stores.local_peer:
-            return await self._rows.run_operations(operations)
+            with self._measure_reply_time(peer):
+                return await self._rows.run_operations(operations)
         message = Operations(self._views.list_related_views(each.group_id for each in operations), operations)
         timeout_s = self._stores.get_call_timeout_s(peer) + (PART_TIMEOUT_S if lane == FETCH_LANE else 0.0)
         timeout_s += sum(operation.byte_count for operation in operations) / MIN_BANDWIDTH_BYTES_PER_S
+        timeout_s += 2 * self.get_reply_time_s(peer)  # A failed status call ends this one earlier.
         sent_at = self._clock.now()
         try:
-            reply = await self._actor.call(peer.log_address, message, Replies, timeout_s, lane)
+            with self._measure_reply_time(peer):
+                reply = await self._actor.call(peer.log_address, message, Replies, timeout_s, lane)
         except CallError:
             if lane == CONTROL_LANE:
                 self._stores.report_failed_call(peer, sent_at)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from stagewire.entry.request_log.change_window import ChangeWindow
 from stagewire.entry.request_log.directory import Peer, wait_for_event
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, Ballot, StoreId
 from stagewire.entry.request_log.log_context import LogContext
@@ -26,6 +27,7 @@ SHRINK_DELAY_S = 60.0  # Otherwise after this long, since it likely returns, and
 RANK_DELAY_S = 1.0  # Plus the round trips of a view change, between the attempts of successive members.
 SEAL_TIMEOUT_S = 1.0  # Plus the round trips of a view change. Then another member may take it over.
 SEAL_ROUND_TRIPS = 8
+SEAL_STEP_COUNT = 3  # The promise, the staging and the acceptance, each of which waits for the stores' disks.
 STEP_TIME_S = 0.01  # About what one step of a view change takes on a store, with its fsync.
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
@@ -53,6 +55,7 @@ class ViewChanger:
         self._views, self._stores, self._groups = context.views, context.stores, context.groups
         self._changes: dict[str, _Change] = {}
         self._running_count = 0
+        self._window = ChangeWindow()
         self._stores.subscribers.append(self._handle_store_change)
         self._views.subscribers.append(self._handle_view)
 
@@ -60,13 +63,27 @@ class ViewChanger:
         while True:
             interval_s = CHECK_INTERVAL_S + self._context.actor.system.timer_delay_s
             await wait_for_event(self._context.clock, self.check_requested, interval_s)
+            self._groups.update_outages(self._is_sealed)
             if self._stores.uptime_s < REPLACEMENT_DELAY_S and self._stores.is_discovering:
                 continue
             store_id, has_forgotten = self._context.store.store_id, bool(self._stores.forgotten_members)
             views = [view for view in self._views.active_views.values() if has_forgotten or view.get_member(store_id)]
-            for view in sorted(filter(self._check_group, views), key=lambda each: self._changes[each.group_id].due_at):
-                if self._is_urgent(view) or self._running_count < self._get_concurrency_limit(view):
-                    self._start_change(view)
+            self._start_changes(list(filter(self._check_group, views)))
+
+    def _start_changes(self, views: list[View]) -> None:
+        """A group that does not serve starts at once. Those that would not survive another loss come next."""
+        if not (views or self._running_count):
+            self._window.reset()
+        for view in views:
+            if self._is_sealed(view) or not self._groups.has_majority(view):
+                self._start_change(view)
+        urgent_ids = {view.group_id for view in views if self._is_urgent(view)}
+        for view in sorted(
+            views, key=lambda each: (each.group_id not in urgent_ids, self._changes[each.group_id].due_at)
+        ):
+            limit = self._get_concurrency_limit(view) * (self._window.factor if view.group_id in urgent_ids else 1.0)
+            if self._running_count < limit and not self._changes[view.group_id].is_running:
+                self._start_change(view)
 
     def choose_successor_members(self, view: View, excluded: Collection[StoreId] = ()) -> tuple[Member, ...]:
         """A store that cannot write stays a member only if the group would otherwise have a single one."""
@@ -180,11 +197,12 @@ class ViewChanger:
             for member in self._groups.list_missing_members(view)
         )
 
-    def _is_urgent(self, view: View) -> bool:
-        """Return whether the group is sealed, or would lose its majority with one more member."""
+    def _is_sealed(self, view: View) -> bool:
         state = self._context.rows.groups.get(view.group_id)
-        if state is not None and state.view.view_id == view.view_id and state.is_sealed:
-            return True
+        return state is not None and state.view.view_id == view.view_id and state.is_sealed
+
+    def _is_urgent(self, view: View) -> bool:
+        """Return whether the group would lose its majority with one more member."""
         draining_count = sum(peer.is_draining for peer in self._list_peers(view.members))
         return self._groups.count_proven_members(view, must_write=True) - draining_count <= view.majority
 
@@ -206,6 +224,7 @@ class ViewChanger:
         peers = self._list_peers(view.members)
         timeout_s = SEAL_TIMEOUT_S + SEAL_ROUND_TRIPS * max((peer.round_trip_s for peer in peers), default=0.0)
         timeout_s += self._stores.get_stall_allowance_s(peer.node_id for peer in peers)
+        timeout_s += SEAL_STEP_COUNT * max(map(self._context.calls.get_reply_time_s, peers), default=0.0)
         # A change that takes longer than the timeout must still end, so each takeover lengthens it.
         timeout_s *= min(state.promise[0], SEAL_ROUND_TRIPS) * self._context.environment.random.uniform(1.0, 1.5)
         change.promise, change.due_at = state.promise, self._context.clock.now() + timeout_s
@@ -217,7 +236,8 @@ class ViewChanger:
             if members := await self._copy_rows_in_advance(view):
                 is_current = self._views.views[view.group_id].view_id == view.view_id
                 if is_current and not self._defer_to_other_proposer(view, change):
-                    await self._change_view(view, change, members)
+                    with self._window.measure_seal(self._context.clock, self._get_concurrency_limit(view)):
+                        await self._change_view(view, change, members)
                 return
         except QuorumError as error:
             change.ballot_counter = max(change.ballot_counter, error.ballot_counter + 1)
