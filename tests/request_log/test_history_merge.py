@@ -171,7 +171,6 @@ def test_row_of_a_request_whose_tombstone_was_dropped_is_withheld_and_reported(s
         assert large.log.get_statistics()["request_log_rows_withheld"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the history that lost has dropped the tombstone")
 def test_delete_survives_a_merge_that_comes_after_its_tombstone_was_dropped(short_tombstone_lifetime):
     with LogCluster(retention_s=10) as cluster:
         request = cluster.start().nodes[0].create_request("key")
@@ -180,7 +179,29 @@ def test_delete_survives_a_merge_that_comes_after_its_tombstone_was_dropped(shor
         cluster.world.run_until(lambda: not large.list_row_states(request), 90)
         cluster.network.heal()
         cluster.world.run_for(15)
-        assert read_statuses(large, request) == [None]
+        assert read_statuses(large, request) in ([None], ["erased"])
+        wait_until_merged(cluster)
+        assert not any(b"secret prompt" in node.disk.durable_image for node in cluster.nodes)
+
+
+@pytest.mark.extended
+def test_dropped_tombstone_erases_no_request_that_the_lost_history_has_or_never_had(
+    short_tombstone_lifetime, monkeypatch
+):
+    monkeypatch.setattr(groups, "MAX_CLOSED_GROUP_COUNT", 1)
+    with LogCluster(retention_s=10) as cluster:
+        keys = generate_keys(0)
+        shared = cluster.start().nodes[0].create_request(next(keys))
+        (large, _), (small, _) = split_history(cluster)
+        unshared = small.create_request(next(keys))
+        cluster.world.run_for(5)
+        dropped = large.complete_request(next(keys), 1)
+        assert shared.group_id == unshared.group_id == dropped.group_id
+        cluster.wait_until(lambda: large.get_view(shared).watermark_ms, 90)
+        cluster.network.heal()
+        cluster.world.run_for(15)
+        wait_until_merged(cluster)
+        assert read_statuses(large, shared, unshared, dropped) == ["running", "running", None]
 
 
 def test_store_keeps_its_rows_and_its_drain_waits_until_they_are_imported():

@@ -15,6 +15,7 @@ from stagewire.entry.request_log.log_messages import (
     AnyReply,
     Done,
     FetchRows,
+    ListRequests,
     ListRows,
     Prepare,
     Publish,
@@ -53,6 +54,13 @@ class RegisterChange(NamedTuple):
 def _format_segment_suffix(view: View) -> str:
     """A store adopts each view once, so no segment has this suffix yet."""
     return f"{tables.SEGMENT_SEPARATOR}{view.view_id:x}"
+
+
+def _get_dropped_until_ms(old: GroupState, view: View) -> int:
+    """Return 0 unless `old` has every row of its history, and `view` may have a request that this history dropped."""
+    is_ancestor = not old.view.is_closed and old.view.epoch <= view.complete_epoch
+    has_all_rows = old.is_installed and not old.has_lost_rows and view.shares_lineage(old.view)
+    return old.view.dropped_until_ms if has_all_rows and not is_ancestor else 0
 
 
 class Acceptor:
@@ -134,6 +142,13 @@ class Acceptor:
             state.old_segments = tuple(each for each in state.old_segments if each.segment_id != segment.segment_id)
         return False
 
+    def release_segment(self, group_id: str, segment: Segment) -> None:
+        """The import may now delete the segment's rows, after which an absent row no longer means an erased one."""
+        state = self._changed_groups[group_id] = self.groups[group_id]
+        state.old_segments = tuple(
+            replace(each, dropped_until_ms=0) if each == segment else each for each in state.old_segments
+        )
+
     def drop_group_rows(self, view: View) -> bool:
         """Delete one page of a former member's rows, unless it may have joined again. Return whether there was one."""
         state = self.groups[view.group_id]
@@ -190,24 +205,33 @@ class Acceptor:
             time_s = store_time_s + offset_s
             if old.view.get_member(store_id) is None or old.get_time_s(store_id, store_time_s) > time_s:
                 tables.delete_early_expiries(self.connection, state.segment_id, int(1000 * time_s))
-        elif old.segment_id in tables.list_segment_ids(self.connection, group_id):
+        elif (dropped_until_ms := _get_dropped_until_ms(old, view)) or old.segment_id in tables.list_segment_ids(
+            self.connection, group_id
+        ):
             for row in tables.read_undecided_rows(self.connection, old.segment_id):
                 self.changes.append(RegisterChange(group_id, row.decode_register(), Register(row.key)))
             # The view has the accepted ones among these rows. An import would add the failed writes.
             shares_lineage = view.shares_lineage(old.view)
             is_complete = shares_lineage and 0 <= old.installed_epoch < view.complete_epoch
-            if is_complete and not (old.staged_offsets or old.has_copied_bodies):
+            if is_complete and not (old.staged_offsets or old.has_copied_bodies or dropped_until_ms):
                 tables.delete_undecided_rows(self.connection, old.segment_id, includes_live=True)
-            self._leave_segments(state, [old.segment_id], old.get_time_s(store_id, store_time_s), shares_lineage)
+            self._leave_segments(
+                state, [old.segment_id], old.get_time_s(store_id, store_time_s), shares_lineage, dropped_until_ms
+            )
 
     def _leave_segments(
-        self, state: GroupState, segment_ids: Iterable[str], time_s: float, shares_lineage: bool = True
+        self,
+        state: GroupState,
+        segment_ids: Iterable[str],
+        time_s: float,
+        shares_lineage: bool = True,
+        dropped_until_ms: int = 0,
     ) -> None:
         """Keep the segments for their import, and continue with another one. No row is rewritten."""
         state.segment_suffix = _format_segment_suffix(state.view)
         segment_ids = (each for each in segment_ids if each != state.segment_id)
         state.old_segments += tuple(
-            Segment(each, time_s, self._context.store_time_s, shares_lineage) for each in segment_ids
+            Segment(each, time_s, self._context.store_time_s, shares_lineage, dropped_until_ms) for each in segment_ids
         )
 
     def _install_staged_rows(self, state: GroupState, staged_id: int, is_complete: bool) -> None:
@@ -282,6 +306,12 @@ class Acceptor:
                 if operation.includes_running:
                     sizes = tables.read_running_sizes(self.connection, state.segment_id)
                 return SummariesReply(*page, list(sizes.items()))
+            case ListRequests() if not self._is_proven(state):
+                return None
+            case ListRequests():
+                self.write_registers()
+                rows = tables.read_segment_rows(self.connection, state.segment_id, operation.after_key)
+                return RowsReply([row.decode_register().replace_body(b"") for row in rows])
             case FetchRows():
                 keys = [(state.segment_id, key) for key in operation.keys]
                 rows = tables.read_rows(self.connection, keys, includes_staged=True)

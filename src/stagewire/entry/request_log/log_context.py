@@ -11,7 +11,7 @@ from stagewire.entry.request_log.interface import ERASURE_DELAY_S, Content
 from stagewire.entry.request_log.local_rows import LocalRows
 from stagewire.entry.request_log.old_roster import OldRoster
 from stagewire.entry.request_log.pending_imports import PendingImports
-from stagewire.entry.request_log.registers import NONCE_RANDOM_BITS, TIMED_NONCE_BASE, Value
+from stagewire.entry.request_log.registers import CLOSED_GROUP_BIT, NONCE_RANDOM_BITS, TIMED_NONCE_BASE, Value
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.store_calls import StoreCalls
 from stagewire.entry.request_log.view_table import ViewTable
@@ -44,7 +44,8 @@ class LogContext:
 
     def create_nonce(self, group_id: str) -> int:
         created_at_ms = int(1000 * self.views.estimate_time_s(group_id)) + 1
-        random_bits = self.environment.random.getrandbits(NONCE_RANDOM_BITS)
+        random_bits = self.environment.random.getrandbits(NONCE_RANDOM_BITS) & ~CLOSED_GROUP_BIT
+        random_bits |= CLOSED_GROUP_BIT if self.views.views[group_id].is_closed else 0
         return TIMED_NONCE_BASE + (created_at_ms << NONCE_RANDOM_BITS) + random_bits
 
     def create_value(self, group_id: str, nonce: int, content: Content, lifetime_s: float | None = None) -> Value:

@@ -124,6 +124,12 @@ class FetchRows(Operation):
         return self.expected_bytes
 
 
+class ListRequests(Operation):
+    """List one page of the rows after `after_key`, without their bodies. The reply is empty after the last page."""
+
+    after_key: str
+
+
 class Reply(msgspec.Struct, tag=True, array_like=True, gc=False):
     @property
     def byte_count(self) -> int:
@@ -180,7 +186,7 @@ class SummariesReply(Reply):
 
 
 RegisterOperation = ReadRegister | Prepare | Accept | Publish
-AnyOperation = RegisterOperation | Vote | StageRows | ListRows | FetchRows
+AnyOperation = RegisterOperation | Vote | StageRows | ListRows | FetchRows | ListRequests
 AnyReply = Done | Rejection | RegisterReply | RowsReply | VoteReply | SummariesReply
 
 

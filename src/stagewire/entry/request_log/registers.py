@@ -16,6 +16,7 @@ MIN_BALLOT: Ballot = (0, 0, 0)
 # A nonce is this base plus the request's creation time and random bits. Formats 1 to 4 gave it a lower, random value.
 TIMED_NONCE_BASE = 2**62
 NONCE_RANDOM_BITS = 22
+CLOSED_GROUP_BIT = 1  # It replaces a random bit, and is set if the group was closed at the request's creation.
 
 _ERASURE_RANKS = {None: 0, "expired": 1, "deleted": 2}
 
@@ -44,6 +45,11 @@ class Value(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def created_at_ms(self) -> int:
         """The group time of its creation, or 0 if that is unknown."""
         return max(self.nonce - TIMED_NONCE_BASE, 0) >> NONCE_RANDOM_BITS
+
+    @property
+    def is_from_closed_group(self) -> bool:
+        """Whether other histories of its group may never have had the request, whatever its age."""
+        return self.nonce >= TIMED_NONCE_BASE and bool(self.nonce & CLOSED_GROUP_BIT)
 
     @property
     def precedence(self) -> tuple[int, int, int]:

@@ -383,7 +383,9 @@ class RequestLog:
         ballot, location.owned_ballot = location.owned_ballot, None
 
         def add_request(known: Value | None) -> Value | None:
-            return known or (value if self._groups.admits_new_requests(self._views.views[group_id]) else None)
+            view = self._views.views[group_id]
+            is_admitted = self._groups.admits_new_requests(view) and value.is_from_closed_group == view.is_closed
+            return known or (value if is_admitted else None)
 
         result = await self._proposer.update_register(
             group_id, key, add_request, is_creation=True, owned=(ballot, None) if ballot else None

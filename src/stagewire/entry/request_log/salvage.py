@@ -77,7 +77,7 @@ def _write_groups(connection: sqlite3.Connection, group_rows: Sequence[_Values])
     tables.repair_tables(connection, [])  # It drops the damaged ones.
     states = tables.read_groups(connection)
     for state in states.values():
-        state.has_lost_rows = True
+        state.mark_lost_rows()
     tables.write_groups(connection, states.values())
     return set(states)
 

@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import itertools
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
@@ -17,7 +18,7 @@ from stagewire.entry.request_log.directory import wait_for_event
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, get_lifetime_s
 from stagewire.entry.request_log.log_context import LogContext
-from stagewire.entry.request_log.log_messages import Announcement
+from stagewire.entry.request_log.log_messages import Announcement, ListRequests, RowsReply
 from stagewire.entry.request_log.proposer import RETRY_TIMEOUT_S, Proposer
 from stagewire.entry.request_log.registers import Register, RowState, Value
 from stagewire.entry.request_log.store_calls import QuorumError
@@ -81,18 +82,72 @@ class SegmentImporter:
     async def _import_all_segments(self, view: View) -> None:
         group_id = view.group_id
         is_announced = self._context.store.is_writable and bool(self._pending_imports.list_local_segments(group_id))
+
+        def begin_page() -> None:
+            if is_announced:
+                self._announce_import(group_id, RETRY_TIMEOUT_S)
+            if view.members and not self._context.groups.has_majority(view):
+                raise QuorumError
+
         for segment in self._rows.groups[group_id].old_segments:
+            if segment.dropped_until_ms:
+                await self._erase_dropped_requests(view, segment, begin_page)
             after_key: str | None = ""
             while after_key is not None:
-                if is_announced:
-                    self._announce_import(group_id, RETRY_TIMEOUT_S)
-                if view.members and not self._context.groups.has_majority(view):
-                    raise QuorumError
+                begin_page()
                 async with self._page_semaphore:
                     after_key = await self._import_page(view, segment, after_key)
             self._pending_imports.offered_segments[segment.segment_id] = view.history_id
         if is_announced:
             self._announce_import(group_id, 0.0)
+
+    async def _erase_dropped_requests(self, view: View, segment: Segment, begin_page: Callable[[], None]) -> None:
+        """Erase the requests of `view` whose tombstones the segment's history has dropped, and so cannot import."""
+        context, listed_count = self._context, 0
+        for member in view.members:
+            peer = context.stores.get_peer(member.store_id)
+            if listed_count < view.majority and peer and peer.status.incarnation == member.incarnation:
+                listing = ListRequests(view.group_id, view.view_id, "")
+                begin_page()
+                while registers := (await context.calls.call_store(peer, listing, RowsReply)).registers:
+                    async with self._page_semaphore:
+                        await self._erase_dropped_page(view, segment, registers)
+                    listing = replace(listing, after_key=registers[-1].key)
+                    begin_page()
+                listed_count += 1
+        if view.members and listed_count < view.majority:
+            raise QuorumError
+        release_segment = partial(Acceptor.release_segment, group_id=view.group_id, segment=segment)
+        await self._rows.run_transaction([view.group_id], release_segment)
+
+    async def _erase_dropped_page(self, view: View, segment: Segment, registers: list[Register]) -> None:
+        values = {
+            each.key: value
+            for each in registers
+            if (value := each.value)
+            and not (value.erasure_reason or value.is_from_closed_group)
+            and 0 < value.created_at_ms <= segment.dropped_until_ms
+        }
+
+        def list_dropped_keys(acceptor: Acceptor) -> set[str]:
+            if segment not in acceptor.groups[view.group_id].old_segments:  # A repair has dropped some of its rows.
+                return set()
+            keys = [(segment.segment_id, key) for key in values]
+            return values.keys() - {
+                row.key for row in tables.read_rows(acceptor.connection, keys, includes_staged=True)
+            }
+
+        async def erase_request(key: str) -> bool:
+            time_ms = max(values[key].expires_at_ms, int(1000 * self._views.get_time_s(view.group_id)), 1)
+            with suppress(QuorumError):
+                tombstone = replace(values[key], expires_at_ms=time_ms).erase("expired")
+                await self._proposer.write_decided_value(view, key, tombstone)
+                return True
+            return False
+
+        keys = sorted(await self._rows.run_transaction([view.group_id], list_dropped_keys))
+        if not all(await asyncio.gather(*map(erase_request, keys))):
+            raise QuorumError
 
     def _announce_import(self, group_id: str, duration_s: float) -> None:
         timed_views = (self._views.get_timed_view(group_id),)

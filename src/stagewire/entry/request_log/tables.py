@@ -59,6 +59,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     time_s: float  # The time of their history when the store left it.
     store_time_s: float  # At that moment.
     shares_lineage: bool = True  # See `View.shares_lineage`.
+    dropped_until_ms: int = 0  # See `View.dropped_until_ms`. It is 0 once the segment may lack a row of its history.
 
 
 class GroupState(msgspec.Struct, array_like=True):
@@ -86,6 +87,10 @@ class GroupState(msgspec.Struct, array_like=True):
         """Return a lower bound on the group time, which advances only on a member."""
         is_member = self.view.get_member(store_id) is not None
         return max(store_time_s + self.offset_s, self.view.floor_s) if is_member else self.view.floor_s
+
+    def mark_lost_rows(self) -> None:
+        self.has_lost_rows = True
+        self.old_segments = tuple(replace(each, dropped_until_ms=0) for each in self.old_segments)
 
     @property
     def is_sealed(self) -> bool:
@@ -526,7 +531,7 @@ def repair_tables(connection: sqlite3.Connection, damaged_row_ids: Sequence[int]
     query = "SELECT group_id FROM json_each(?) CROSS JOIN registers ON row_id = value"
     group_ids = {get_group_id(str(row[0])) for row in connection.execute(query, (_encode_json(damaged_row_ids),))}
     for group_id in group_ids if group_ids <= states.keys() else states:
-        states[group_id].has_lost_rows = True
+        states[group_id].mark_lost_rows()
     _delete_rows(connection, damaged_row_ids)
     connection.execute("DELETE FROM groups")
     write_groups(connection, states.values())

@@ -59,6 +59,11 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.clock_id != 0
 
     @property
+    def dropped_until_ms(self) -> int:
+        """Its history had every request that an open view created until then, so it has erased one that it lacks."""
+        return max(min(self.watermark_ms, self.complete_until_ms - 1), 0) if self.is_closed else self.watermark_ms
+
+    @property
     def precedence(self) -> tuple[bool, int, int]:
         """Of two views of one group, the higher one wins, whether or not it descends from the other."""
         return self.is_closed, self.epoch, self.view_id
