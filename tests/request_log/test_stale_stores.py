@@ -9,7 +9,6 @@ from stagewire.entry.request_log.interface import Content
 from stagewire.entry.request_log.log_context import LogContext
 from tests.request_log.test_history_merge import read_statuses, reboot_nodes, wait_until_merged
 from tests.support.entry import shorten_tombstones
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.old_formats import count_old_rows
 from tests.support.request_log import LogCluster, generate_keys
 from tests.support.upgrades import COMPLETED, DELETED, SECRET, UpgradedCluster, create_row, read_status
@@ -79,11 +78,8 @@ def test_clock_of_a_replaced_member_expires_no_answer_through_a_member_that_was_
         assert {read_statuses(node, request)[0] for node in cluster.nodes} == {"completed"}
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the store takes its rows for another history's")
 def test_clock_of_a_replaced_member_expires_no_answer_of_a_group_that_closes_again_without_it():
-    statuses = run_replaced_member_during_outage(is_closed=True, is_cut_off=True)
-    with expect_symptom(match="erased"):
-        assert statuses == {"completed"}
+    assert run_replaced_member_during_outage(is_closed=True, is_cut_off=True) == {"completed"}
 
 
 @pytest.mark.parametrize("duration_s", [45, pytest.param(200, marks=pytest.mark.extended)])

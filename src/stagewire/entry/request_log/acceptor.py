@@ -58,7 +58,7 @@ def _format_segment_suffix(view: View) -> str:
 
 def _get_dropped_until_ms(old: GroupState, view: View) -> int:
     """Return 0 unless `old` has every row of its history, and `view` may have a request that this history dropped."""
-    is_ancestor = not old.view.is_closed and old.view.epoch <= view.complete_epoch
+    is_ancestor = view.follows_successor_of(old.view) if old.view.is_closed else old.view.epoch <= view.complete_epoch
     has_all_rows = old.is_installed and not old.has_lost_rows and view.shares_lineage(old.view)
     return old.view.dropped_until_ms if has_all_rows and not is_ancestor else 0
 
@@ -215,9 +215,11 @@ class Acceptor:
             is_complete = shares_lineage and 0 <= old.installed_epoch < view.complete_epoch
             if is_complete and not (old.staged_offsets or old.has_copied_bodies or dropped_until_ms):
                 tables.delete_undecided_rows(self.connection, old.segment_id, includes_live=True)
-            self._leave_segments(
-                state, [old.segment_id], old.get_time_s(store_id, store_time_s), shares_lineage, dropped_until_ms
-            )
+            time_s = old.get_time_s(store_id, store_time_s)
+            if view.follows_successor_of(old.view):  # As above, this store's clock has not counted since.
+                time_s = min(time_s, store_time_s + offset_s)
+                tables.delete_early_expiries(self.connection, old.segment_id, int(1000 * (store_time_s + offset_s)))
+            self._leave_segments(state, [old.segment_id], time_s, shares_lineage, dropped_until_ms)
 
     def _leave_segments(
         self,

@@ -32,6 +32,7 @@ STEP_TIME_S = 0.01  # About what one step of a view change takes on a store, wit
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
 MAX_OPTIONAL_BACKOFF_S = 30.0
+MAX_CLOSED_EPOCH_COUNT = 16  # Every message carries its views, so a crash loop must not enlarge them without a bound.
 
 
 @dataclass(slots=True)
@@ -425,7 +426,10 @@ def _has_proven_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:
 
 def _close_successor(view: View, successor: View, view_id: int, votes: dict[StoreId, VoteReply]) -> View:
     """Without a proven majority, `view` may have another successor, or may still accept requests elsewhere."""
-    successor = replace(successor, view_id=view_id, clock_id=view_id)
+    closed_epochs = (
+        (*view.closed_epochs, (view.clock_id, view.epoch))[-MAX_CLOSED_EPOCH_COUNT:] if view.is_closed else ()
+    )
+    successor = replace(successor, view_id=view_id, clock_id=view_id, closed_epochs=closed_epochs)
     if _has_lost_majority(view, votes):
         return replace(successor, complete_epoch=0, complete_until_ms=0)
     if view.is_closed:

@@ -42,6 +42,7 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     watermark_ms: int = 0  # The latest creation time of a request whose tombstone its history has dropped.
     complete_until_ms: int = 0  # When it was first closed, unless its history has lost a majority of its disks.
     origin_ids: tuple[int, ...] = ()  # The `lineage_ids` of its parent. Empty in a first view, and if format 4 made it.
+    closed_epochs: tuple[tuple[int, int], ...] = ()  # The `clock_id` and last epoch of recent closed ancestors.
 
     @property
     def lineage_ids(self) -> tuple[int, ...]:
@@ -87,6 +88,10 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if earlier.origin_ids:
             return earlier.origin_ids[0] == self.lineage_ids[0]
         return earlier.view_id in self.lineage_ids
+
+    def follows_successor_of(self, earlier: "View") -> bool:
+        """Return whether it descends from a later view of the history of `earlier`, which is closed."""
+        return any(clock_id == earlier.clock_id and earlier.epoch < epoch for clock_id, epoch in self.closed_epochs)
 
     def continues_history(self, earlier: "View") -> bool:
         """Return whether this view is `earlier` or has its writes, given that `earlier` has no higher precedence."""
