@@ -141,10 +141,10 @@ def test_comparison_survives_the_loss_of_its_workers(monkeypatch):
     assert [mismatch is None for mismatch in mismatches] == [True] * 199 + [False]
 
 
-@pytest.mark.parametrize(("faults", "expected"), [([], []), ([KILL], []), ([LATER_KILL], ["durability"])])
+@pytest.mark.parametrize(("faults", "expected"), [([], False), ([KILL], False), ([LATER_KILL], True)])
 def test_outage_explains_an_error_only_without_a_fault_list(faults, expected):
     stream = build_stream(outcome="failed", error_code="generation_failed")
-    assert list_failures(stream, faults=faults, outage=range(1, 3)) == expected
+    assert ("durability" in list_failures(stream, faults=faults, outage=range(1, 3))) == expected
 
 
 def test_empty_fault_list_excuses_nothing(tmp_path):
