@@ -81,7 +81,7 @@ class Discovery:
         silent_seeds = [
             each for each in self.list_other_seeds() if now - self._seed_alive_times[each] > SEED_DIAL_DELAY_S
         ]
-        if self._anti_entropy.has_synced and self._is_dial_due() and (silent_seeds := silent_seeds + fallback_seeds):
+        if (silent_seeds := silent_seeds + fallback_seeds) and self._anti_entropy.has_synced and self._is_dial_due():
             self._ping_seed(random.choice(silent_seeds), uses_link=True)
 
     def ping_dead_peer(self) -> None:

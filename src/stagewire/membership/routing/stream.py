@@ -1,8 +1,8 @@
 """A reliable stream of segments between two nodes. It survives the loss of its path by retransmitting on another.
 
 A link is TCP, so a segment without an ack is usually only queued. Segments are resent at once only if their connection
-has closed, or their relay has no route. After a timeout the oldest ones are resent, and the others only while the receiver reports
-that the copies arrive first.
+has closed, or their relay has no route. After a timeout the oldest ones are resent, and the others only while the
+receiver reports that the copies arrive first.
 """
 
 from collections import deque
