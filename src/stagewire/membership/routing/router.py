@@ -106,11 +106,13 @@ class Router:
         # The address of a seed may stand for several nodes.
         own_addresses = (address, *peer.routes.alternative_addresses) if peer else (address,)
         if blocked_links := [each for each in self.links.list_links(node_id) if each.is_dial_blocked]:
+            own_addresses = own_addresses[1:]
             for each in blocked_links:
                 each.recheck_port(address)
-        elif link is not None and link.dial_address in own_addresses and link.is_responsive:
+        if link is not None and link.dial_address in own_addresses and link.is_responsive:
             return self._network.connect(link.dial_address, node_id, service, handler)
-        elif can_dial(self._table.local_record, peer) if peer else not self._paths.list_hops(node_id):
+        is_dialable = can_dial(self._table.local_record, peer) if peer else not self._paths.list_hops(node_id)
+        if is_dialable and not blocked_links:
             return self._network.connect(address, node_id, service, handler)
         self._schedule_tick()
         return self._circuits.open_circuit(address, node_id, service, handler)
