@@ -6,6 +6,7 @@ import pytest
 
 from stagewire.membership import Membership, MembershipSettings
 from stagewire.membership.routing import relay
+from stagewire.membership.routing.circuit import Circuit
 from stagewire.membership.routing.stream import WINDOW_BYTES
 from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.simulation.world import World
@@ -68,7 +69,11 @@ def test_frames_arrive_once_and_in_order_while_relays_fail_in_turn(world):
     assert [each.frames for each in pair.recorders] == [frames]
     assert recorder.close_reason is None
     world.run_for(2)
-    assert [member.get_statistics()["network_circuits_open"] for member in pair.members.values()] == [0] * 5
+    for member in pair.members.values():  # An exchange of member tables may have just opened a circuit.
+        assert member.get_statistics()["network_circuits_open"] == sum(
+            isinstance(each.connection, Circuit)
+            for each in (*member._anti_entropy._inbound, *member._anti_entropy._outbound)
+        )
 
 
 def test_relay_sees_only_ciphertext_and_cannot_change_it(world, monkeypatch):

@@ -57,8 +57,7 @@ class PeerCheck:
             return
         if tick_count <= PORT_CHECK_COUNT and not self._is_port_open:
             self._timers.append(self._environment.network.check_port(self._address, self._record_port_state))
-        delay_s = min(TICK_S, PORT_TIMEOUT_S - tick_count * TICK_S)
-        self._timers.append(self._environment.clock.call_later(delay_s, self._run_tick, tick_count + 1))
+        self._timers.append(self._environment.clock.call_later(TICK_S, self._run_tick, tick_count + 1))
 
     def _record_port_state(self, is_open: bool) -> None:
         self._is_port_open |= is_open
