@@ -16,3 +16,6 @@ before. Other results are discarded.
 
 **Cost.** Five more SYNs for each check of a closed port. If a port that has worked stays open but no longer leads to
 the node, and gives no answer, the node keeps its route. The planner's test of blocked links still replaces it.
+
+**Not shown on real processes.** `benchmarks/saturation.py` with 120 stages on 2 or 3 cores logged no such event before or
+after the fix. Three runs each gave 576, 268 and 340 tokens/s before, and 485, 328 and 293 after, on a shared machine.
