@@ -13,7 +13,6 @@ from stagewire.pipeline.kv_cache.disk_tier import SPACE_CHECK_INTERVAL_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from tests.pipeline.test_disk_tier import spill_conversation, start_cluster
 from tests.pipeline.test_kv_budget import create_budget
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = pytest.mark.extended
 
@@ -40,7 +39,6 @@ def create_config(budget_mib, row_bytes, context_tokens):
     return replace(SMALL_CONFIG, model=model, compute=compute, stage=StageConfig(kv_budget_mib=budget_mib))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the KV budget does not count the padding of slabs")
 def test_slabs_of_a_full_cache_fit_the_budget():
     row_bytes, budget_mib = 26_400, 256
     model = ModelConfig(kv_bytes_per_token=row_bytes, max_context_tokens=1024)
@@ -49,11 +47,9 @@ def test_slabs_of_a_full_cache_fit_the_budget():
     blocks = [pool.allocate_block() for _ in range(budget.compute_capacity(0))]
     slabs = {block.allocation[1][0] for block in blocks}
     slab_bytes = sum(len(slab) - HUGE_PAGE_BYTES for slab in slabs)  # The bytes for the alignment are never written.
-    with expect_symptom():
-        assert slab_bytes <= MAX_EXCESS_FACTOR * budget_mib * 2**20
+    assert slab_bytes <= MAX_EXCESS_FACTOR * budget_mib * 2**20
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="equal blocks count once, but each has its own buffer")
 def test_parallel_samples_of_one_prompt_fit_the_budget(traced_allocations):
     budget_mib, prompt_count = 16, 800
     with SimulatedCluster(config=create_config(budget_mib, 2048, 1024)).start() as cluster:
@@ -66,11 +62,9 @@ def test_parallel_samples_of_one_prompt_fit_the_budget(traced_allocations):
         cluster.wait_until(lambda: all(client.stream.texts for client in clients))
         stage_bytes = count_stage_bytes() - initial_bytes
         assert stage_bytes > budget_mib * 2**20 / 2
-        with expect_symptom():
-            assert stage_bytes <= MAX_EXCESS_FACTOR * budget_mib * 2**20
+        assert stage_bytes <= MAX_EXCESS_FACTOR * budget_mib * 2**20
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each sequence has a list of all tokens of its prompt")
 def test_streams_with_a_shared_prefix_need_few_bytes_for_each_prompt_token(traced_allocations):
     prefix_ids, stream_count = list(range(300, 1300)) * 10, 10
     with SimulatedCluster(config=create_config(1, 16, 16_384)).start() as cluster:
@@ -85,11 +79,9 @@ def test_streams_with_a_shared_prefix_need_few_bytes_for_each_prompt_token(trace
             start_stream(1 + index)
         assert not any(client.is_finished for client in cluster.clients)
         bytes_per_token = (count_stage_bytes() - initial_bytes) / (stream_count * len(prefix_ids))
-        with expect_symptom():
-            assert bytes_per_token <= 24  # A few packed copies of the token ids, and the block keys.
+        assert bytes_per_token <= 24  # A few packed copies of the token ids, and the block keys.
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each finished request keeps the keys of all its blocks")
 def test_finished_requests_with_a_shared_prefix_keep_memory_only_for_their_own_blocks(traced_allocations):
     prefix_ids, request_count = list(range(300, 1300)) * 10, 10
     with SimulatedCluster(config=create_config(1, 16, 16_384)).start(pipeline_count=2) as cluster:
@@ -105,18 +97,13 @@ def test_finished_requests_with_a_shared_prefix_keep_memory_only_for_their_own_b
 
         initial_bytes = measure_requests(range(2))
         added_bytes = measure_requests(range(2, 2 + request_count)) - initial_bytes
-        with expect_symptom():
-            assert added_bytes / (request_count * len(prefix_ids)) <= 3
+        assert added_bytes / (request_count * len(prefix_ids)) <= 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="with kv_disk_mib, the truncation threshold is unreachable"
-)
 def test_file_with_a_configured_size_shrinks_when_other_files_fill_the_disk():
     with start_cluster(kv_disk_mib=200) as cluster:
         _, file = spill_conversation(cluster)
         file.disk_bytes = file.file_bytes
         assert file.file_bytes
         cluster.world.run_for(4 * SPACE_CHECK_INTERVAL_S)
-        with expect_symptom():
-            assert file.file_bytes < file.disk_bytes
+        assert file.file_bytes < file.disk_bytes

@@ -7,6 +7,7 @@ A first write also costs up to 4 ms for each MiB on a virtual machine, which mus
 import contextlib
 import ctypes
 import functools
+import itertools
 import mmap
 import queue
 import threading
@@ -22,6 +23,7 @@ from stagewire.model.interface import KvBlock
 MIN_POOLED_BYTES = 64 * 2**10
 HUGE_PAGE_BYTES = 2 * 2**20
 MIN_SLAB_BLOCKS = 4
+MAX_PADDING_SHARE = 1 / 64  # Of a slab. The bytes after its last block are resident too.
 RESERVE_BLOCKS = 64  # The threads keep this many slots free.
 MAX_RESERVE_BYTES = 16 * 2**20  # The reserve is resident, and outside the KV budget.
 THREAD_COUNT = 2  # On a virtual machine, one faults pages in at half the rate at which copies arrive.
@@ -43,14 +45,29 @@ class PooledBlock(np.ndarray[Any, np.dtype[np.uint8]]):
             free_slots.append(slot)
 
 
+def compute_slab_bytes(block_bytes: int) -> int:
+    """Return the smallest multiple of `HUGE_PAGE_BYTES` that satisfies `MIN_SLAB_BLOCKS` and `MAX_PADDING_SHARE`."""
+    sizes = itertools.count(-(-MIN_SLAB_BLOCKS * block_bytes // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES)
+    return next(size for size in sizes if size % block_bytes <= MAX_PADDING_SHARE * size)
+
+
+def count_padding_bytes(block_bytes: int) -> int:
+    """Return each block's share of its slab's padding."""
+    if block_bytes < MIN_POOLED_BYTES:
+        return 0
+    block_count, padding_bytes = divmod(compute_slab_bytes(block_bytes), block_bytes)
+    return padding_bytes // block_count
+
+
 class BlockPool:
     """Any thread may allocate and free. A slot changes its owner in one atomic operation on `free_slots`."""
 
     def __init__(self, block_bytes: int) -> None:
         self.free_slots: deque[_Slot] = deque()  # The most recently freed is last.
         self._block_bytes = block_bytes
-        self._slab_bytes = -(-MIN_SLAB_BLOCKS * block_bytes // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
-        has_reserve = THREAD_COUNT * self._slab_bytes <= MAX_RESERVE_BYTES  # Each thread adds whole slabs.
+        self._slab_bytes = compute_slab_bytes(block_bytes)
+        self._unwritten_slots: deque[_Slot] = deque()  # Of the latest slabs. They are not resident yet.
+        has_reserve = THREAD_COUNT * MIN_SLAB_BLOCKS * block_bytes <= MAX_RESERVE_BYTES
         self._reserve_count = min(RESERVE_BLOCKS, MAX_RESERVE_BYTES // block_bytes) if has_reserve else 0
         self._min_free_count = 0  # Since the previous trim.
         self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
@@ -59,8 +76,7 @@ class BlockPool:
         try:
             slot = self.free_slots.pop()
         except IndexError:
-            slot, *others = self._map_slab()
-            self.free_slots.extend(reversed(others))
+            slot = self._take_unwritten_slot()
         self._min_free_count = min(self._min_free_count, len(self.free_slots))
         if len(self.free_slots) < self._reserve_count and self._wakeups.empty():
             self._wakeups.put(None)
@@ -81,8 +97,9 @@ class BlockPool:
 
     def fill_reserve(self) -> None:
         while len(self.free_slots) < self._reserve_count:
-            slots = self._map_slab()
-            np.ndarray(self._slab_bytes, np.uint8, *slots[0])[::1024] = 0  # numpy releases the GIL for this.
+            slots = [self._take_unwritten_slot() for _ in range(-(-HUGE_PAGE_BYTES // self._block_bytes))]
+            for slab, group in itertools.groupby(slots, key=lambda slot: slot[0]):
+                self._write_slots(slab, [offset for _, offset in group])
             self.free_slots.extend(slots)
 
     def trim_slabs(self) -> None:
@@ -96,9 +113,18 @@ class BlockPool:
         self.free_slots.extend([slot for slot in idle_slots if idle_counts[slot[0]] < slab_blocks])
         self._min_free_count = len(self.free_slots)
 
-    def _map_slab(self) -> list[_Slot]:
+    def _write_slots(self, slab: mmap.mmap, offsets: list[int]) -> None:
+        """Fault their pages in. numpy releases the GIL for this, and one call needs it again only once."""
+        indexes = np.add.outer(offsets, np.arange(0, self._block_bytes, 1024))
+        np.frombuffer(slab, np.uint8)[indexes] = 0
+
+    def _take_unwritten_slot(self) -> _Slot:
+        with contextlib.suppress(IndexError):
+            return self._unwritten_slots.popleft()
         slab, start = map_huge_pages(self._slab_bytes)
-        return [(slab, start + index * self._block_bytes) for index in range(self._slab_bytes // self._block_bytes)]
+        indexes = range(1, self._slab_bytes // self._block_bytes)
+        self._unwritten_slots.extend([(slab, start + index * self._block_bytes) for index in indexes])
+        return slab, start
 
 
 def map_huge_pages(byte_count: int) -> tuple[mmap.mmap, int]:

@@ -134,7 +134,7 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
             offset += count * size
             if position + count >= sequence.input_count:
                 if (state := sequence.sampling_state) is None:
-                    spec, token_ids = sequence.spec, sequence.chain.token_ids[: position + count].tolist()
+                    spec, token_ids = sequence.spec, sequence.chain.token_ids[: position + count]
                     state = sequence.sampling_state = SamplingState(spec.sampling, token_ids, spec.prompt_count)
                 sequences.append(sequence)
                 states.append(state)

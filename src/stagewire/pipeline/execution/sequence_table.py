@@ -91,7 +91,9 @@ class SequenceTable:
         chain = update.sequence.chain
         if update.blocks:
             keys = chain.compute_keys((len(chain.blocks) + len(update.blocks)) * BLOCK_POSITIONS)
-            for block in map(self.manager.pin_block, keys, update.blocks):
+            for key, data in zip(keys, update.blocks, strict=False):
+                block = self.manager.pin_block(key, data)
+                update.sequence.duplicate_count += block.data is not data
                 block.origin = block.origin or chain.origin
                 chain.blocks.append(block)
             chain.rows.clear()
@@ -135,6 +137,7 @@ class SequenceTable:
             self.copies.remove_chain(chain, is_finished=is_finished)
             # A stage that was paused or cut off learns late that the request has ended.
             idle_s = self._context.environment.clock.now() - sequence.active_at
+            self.manager.duplicate_count -= sequence.duplicate_count
             self.manager.unpin_blocks(chain.blocks, chain.request_id, chain.cache_lifetime_s - idle_s)
             if is_finished:
                 spec, position_count = sequence.spec, len(chain.blocks) * BLOCK_POSITIONS
@@ -157,9 +160,9 @@ class SequenceTable:
             "kv_cache_usage_perc": min(1.0, reserved_count / manager.capacity),
             "kv_blocks_stored": len(manager.blocks),
             "kv_blocks_pinned": manager.pinned_count,
-            "kv_blocks_above_budget": max(0, len(manager.blocks) - manager.capacity),
+            "kv_blocks_above_budget": max(0, manager.buffer_count - manager.capacity),
             "kv_budget_bytes": manager.capacity * block_bytes,
-            "kv_memory_bytes": len(manager.blocks) * block_bytes,
+            "kv_memory_bytes": manager.buffer_count * block_bytes,
             "kv_disk_bytes": self.disk.stored_bytes,
             "kv_disk_written_bytes_total": self.disk.written_bytes,
             "kv_disk_read_bytes_total": self.disk.read_bytes,
@@ -183,13 +186,20 @@ class SequenceTable:
     def _check_stores(self) -> None:
         self.archive.evict_outputs()
         self.manager.expire_blocks()
-        self.manager.set_capacity(self.budget.compute_capacity(len(self.manager.blocks)))
+        overhead_count = self._count_overhead_bytes() // self.budget.block_bytes
+        capacity = self.budget.compute_capacity(self.manager.buffer_count + overhead_count)
+        self.manager.set_capacity(capacity, overhead_count)
         self.disk.check_space()
-        self.conversations.check_holdings()
-        counts = self.manager.capacity, len(self.manager.blocks)
+        self.conversations.check_holdings(capacity * self.budget.block_bytes)
+        counts = capacity, self.manager.buffer_count
         budget_bytes, memory_bytes = (count * self.budget.block_bytes for count in counts)
         uncopied_count = self.conversations.count_conversations()[1]
         self.usage = KvUsage(budget_bytes, memory_bytes, self.disk.stored_bytes, uncopied_count)
+
+    def _count_overhead_bytes(self) -> int:
+        row_bytes = self._context.backend.kv_bytes_per_token
+        sequence_bytes = sum(sequence.count_overhead_bytes(row_bytes) for sequence in self.sequences.values())
+        return sequence_bytes + self.manager.count_retention_bytes() + self.conversations.count_bytes()
 
     def _start_fetch(
         self,

@@ -19,6 +19,7 @@ RETENTION_S = 120.0
 DISK_RETENTION_S = 60.0  # For expired blocks. Their request may have ended unnoticed, with `store: false`.
 RELEASE_SLICE_BLOCKS = 512  # About a millisecond of work, between which tokens pass.
 MAX_IDLE_REQUEST_COUNT = 128  # For each block, which many requests with a common prefix may share.
+RETAINED_KEY_BYTES = 64  # For each block of each retention.
 
 
 def compute_root_key(fingerprint: str, stage_index: int, cache_namespace: str) -> bytes:
@@ -66,6 +67,8 @@ class BlockManager:
     def __init__(self, clock: Clock, capacity: int) -> None:
         self.capacity = capacity
         self.pinned_count = 0
+        self.duplicate_count = 0  # The buffers in sequences' caches that equal a block with another buffer.
+        self.overhead_count = 0  # Other memory that grows with the traffic, in blocks. It displaces only `_cached`.
         self.blocks: dict[bytes, Block] = {}  # In memory.
         self.spilled_blocks: dict[bytes, Block] = {}  # Only on disk, so their `data` is empty.
         self.written_keys: set[bytes] = set()  # Of both kinds.
@@ -88,16 +91,28 @@ class BlockManager:
         """Whether `release_request` has yet to move some blocks to the prefix cache."""
         return bool(self._releases)
 
-    def set_capacity(self, capacity: int) -> None:
-        self.capacity = capacity
+    @property
+    def buffer_count(self) -> int:
+        return len(self.blocks) + self.duplicate_count
+
+    def count_retention_bytes(self) -> int:
+        """Return the memory that retentions take beside their blocks."""
+        row_bytes = sum(sum(map(len, copy.rows)) for copy in self.row_copies.values())
+        return row_bytes + RETAINED_KEY_BYTES * sum(len(item.keys) for item in self._retentions.values())
+
+    def set_capacity(self, capacity: int, overhead_count: int = 0) -> None:
+        self.capacity, self.overhead_count = capacity, overhead_count
         self._evict_blocks()
 
     def get_block(self, key: bytes) -> Block | None:
         return self.blocks.get(key) or self.spilled_blocks.get(key)
 
     def pin_block(self, key: bytes, data: KvBlock) -> Block:
+        """If the result's `data` is another buffer, the caller owes a decrement of `duplicate_count`."""
         block = self.blocks.get(key) or self._insert_block(key, data)
-        block.data = data  # The bytes are equal, but the sequence's cache keeps this buffer in memory anyway.
+        if not block.pin_count:
+            block.data = data  # The bytes are equal, but the sequence's cache keeps this buffer in memory anyway.
+        self.duplicate_count += block.data is not data
         self._add_pin(block)
         self._evict_blocks()
         return block
@@ -201,8 +216,8 @@ class BlockManager:
 
     def select_unwritten_blocks(self, max_count: int) -> list[Block]:
         """Return the next blocks to write, so that half of the memory could be evicted without a loss."""
-        keys: Iterable[bytes] = self._unwritten_cached if 2 * len(self.blocks) > self.capacity else ()
-        if 2 * (len(self.blocks) - len(self._cached)) > self.capacity:
+        keys: Iterable[bytes] = self._unwritten_cached if self._is_half_full() else ()
+        if 2 * (self.buffer_count - len(self._cached)) > self.capacity:
             keys = itertools.chain(keys, self._unwritten_live)
         return [self.blocks[key] for key in itertools.islice(keys, max_count)]
 
@@ -292,8 +307,11 @@ class BlockManager:
 
     def _expire_retention(self, request_id: str) -> None:
         """The request may only be waiting for its turn, so it finds its blocks until they are evicted."""
-        for block in filter(None, map(self.get_block, self._retentions[request_id].keys)):
-            block.idle_request_ids = (*block.idle_request_ids, request_id)[-MAX_IDLE_REQUEST_COUNT:]
+        blocks = filter(None, map(self.get_block, self._retentions[request_id].keys))
+        for old_ids, group in itertools.groupby(blocks, key=lambda block: block.idle_request_ids):
+            new_ids = (*old_ids, request_id)[-MAX_IDLE_REQUEST_COUNT:]  # The blocks of a common prefix share it.
+            for block in group:
+                block.idle_request_ids = new_ids
         self.release_request(request_id)
 
     def _expire_block(self, block: Block, now: float) -> None:
@@ -354,24 +372,27 @@ class BlockManager:
             self.erase_from_disk(key)
             self._cancel_check(block)
 
+    def _is_half_full(self) -> bool:
+        return 2 * (self.buffer_count + self.overhead_count) > self.capacity
+
     def _evict_blocks(self) -> None:
-        if 2 * len(self.blocks) <= self.capacity:
+        if not self._is_half_full():
             return
-        if len(self.blocks) - len(self._cached) > self.capacity:
+        if self.buffer_count - len(self._cached) > self.capacity:
             self._finish_releases()
         self.handle_pressure()
-        while self._cached and len(self.blocks) > self.capacity:
+        while self._cached and self.buffer_count + self.overhead_count > self.capacity:
             self._evict_block(self.blocks[next(iter(self._cached))])
-        if len(self.blocks) > self.capacity:
+        if self.buffer_count > self.capacity:
             # The request that has gone longest without a new block has most likely continued elsewhere.
             for request_id in list(self._retentions):
                 self._evict_retained_blocks(request_id)
-                if len(self.blocks) <= self.capacity:
+                if self.buffer_count <= self.capacity:
                     return
 
     def _evict_retained_blocks(self, request_id: str) -> None:
         retention = self._retentions[request_id]
-        while retention.evictable_keys and len(self.blocks) > self.capacity:
+        while retention.evictable_keys and self.buffer_count > self.capacity:
             key = retention.evictable_keys.pop()  # Its last block first: a block is useless without its prefix.
             block = self.blocks.get(key)
             if block is not None and block.request_id == request_id:
@@ -381,6 +402,6 @@ class BlockManager:
                     self._evict_block(block)
             if key not in self.spilled_blocks:
                 retention.keys.pop(key, None)
-        if not retention.keys and len(self.blocks) > self.capacity:
+        if not retention.keys and self.buffer_count > self.capacity:
             del self._retentions[request_id]
             self.row_copies.pop(request_id, None)

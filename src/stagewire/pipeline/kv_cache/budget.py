@@ -6,6 +6,7 @@ from stagewire.config import Config
 from stagewire.errors import UsageError
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberRecord
+from stagewire.model.block_pool import count_padding_bytes
 from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend
 from stagewire.pipeline.host import Host
 from stagewire.pipeline.messages import count_blocks
@@ -23,18 +24,20 @@ class MemoryBudget:
     """Raises `UsageError` if one context does not fit."""
 
     def __init__(self, config: Config, backend: ModelBackend, host: Host, membership: Membership) -> None:
-        self.block_bytes = BLOCK_POSITIONS * backend.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
+        data_bytes = BLOCK_POSITIONS * backend.kv_bytes_per_token
+        self.block_bytes = data_bytes + count_padding_bytes(data_bytes) + BLOCK_OVERHEAD_BYTES
         self._host = host
         self._node_id = membership.environment.node_id
         self._peer_counts: Counter[str] = Counter()  # The other live stages, by pool id.
         budget_mib, context_count = config.stage.kv_budget_mib, count_blocks(backend.max_context_tokens)
         memory_bytes = min(pool.byte_count for pool in host.memory_pools)
-        self._max_count = int(memory_bytes / 2 if budget_mib is None else budget_mib * 2**20) // self.block_bytes
-        if self._max_count < context_count:
+        budget_bytes = int(memory_bytes / 2 if budget_mib is None else budget_mib * 2**20)
+        self._max_count = max(budget_bytes // self.block_bytes, context_count)
+        if budget_bytes < (context_bytes := context_count * (data_bytes + BLOCK_OVERHEAD_BYTES)):
             limit = f"half of this stage's {memory_bytes // 2**20} MiB of memory"
             raise UsageError(
                 f"one sequence of max_context_tokens = {backend.max_context_tokens} needs "
-                f"{context_count * self.block_bytes / 2**20:.6g} MiB of KV blocks, over "
+                f"{context_bytes / 2**20:.6g} MiB of KV blocks, over "
                 f"{limit if budget_mib is None else f'the budget (kv_budget_mib is {budget_mib:g})'}: "
                 "lower [model] max_context_tokens, or set a larger [stage] kv_budget_mib"
             )

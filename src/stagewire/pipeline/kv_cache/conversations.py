@@ -5,7 +5,7 @@ A stage that remains the only holder makes another copy. It needs no pipeline an
 
 import itertools
 import math
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -32,6 +32,9 @@ MAX_COMPARED_COUNT = 8  # Of one namespace's conversations. More digests would c
 MAX_REMOTE_WAIT_S = 10.0  # For a copy to another site. Then one within the site is better than none.
 MAX_WRITE_WAIT_S = 5.0  # For the disk, before a copy is answered. A slower one must not delay all other copies.
 WRITE_POLL_INTERVAL_S = 0.05
+HOLDING_OVERHEAD_BYTES = 1024
+KEY_REFERENCE_BYTES = 8  # The keys themselves belong to the blocks.
+MAX_BUDGET_SHARE = 1 / 8  # For all holdings. Only conversations with a long common prefix reach it.
 
 
 @dataclass(slots=True, eq=False)
@@ -50,6 +53,10 @@ class _Holding:
     failed_ids: set[NodeId] = field(default_factory=set)
     is_refused: bool = False  # A stage had no room for it. Copying it again would only evict another.
     missing_count: float = math.inf  # After its last incomplete copy. It is repeated while that number falls.
+
+    @property
+    def byte_count(self) -> int:
+        return HOLDING_OVERHEAD_BYTES + KEY_REFERENCE_BYTES * len(self.conversation.keys)
 
 
 class ConversationKeeper:
@@ -70,6 +77,9 @@ class ConversationKeeper:
     def count_conversations(self) -> tuple[int, int]:
         """Return their number, and that of those without a copy."""
         return len(self._holdings), sum(holding.holder_id is None for holding in self._holdings.values())
+
+    def count_bytes(self) -> int:
+        return sum(holding.byte_count for holding in self._holdings.values())
 
     def list_uncopied_requests(self) -> list[str]:
         """Return the ids of the finished requests whose standbys are still receiving their blocks."""
@@ -133,11 +143,11 @@ class ConversationKeeper:
             return
         self.remove_earlier_turns(conversation)
         lifetime_s = conversation.expires_at - self._clock.now()
-        is_held = manager.retain_prefix(keys, request_id, lifetime_s, uses_disk=True) == len(keys)
-        manager.release_request(request_id)
-        if is_held:
+        if is_held := manager.retain_prefix(keys, request_id, lifetime_s, uses_disk=True) == len(keys):
+            keys[:] = (block.key for block in filter(None, map(manager.get_block, keys)))  # Frees the decoded ones.
             holder_id = None if conversation.is_sender_leaving else sender.node_id
             self._holdings[stable_key] = _Holding(conversation, self._clock.now(), holder_id)
+        manager.release_request(request_id)
         answer = ConversationHeld(stable_key, request_id, is_held)
         missing_count = 0 if is_held else sum(manager.get_block(key) is None for key in keys)
         if self._disk.has_room(missing_count):  # The link was faster than the disk.
@@ -148,7 +158,7 @@ class ConversationKeeper:
         """Return their other holders."""
         holdings = [self._holdings.pop(key) for key in conversation.keys if key in self._holdings]
         for holding in holdings:
-            self._cancel_copy(holding)
+            self._abandon_copy(holding)
         return [holding.holder_id for holding in holdings if holding.holder_id is not None]
 
     def handle_answer(self, sender: ActorAddress, answer: ConversationHeld) -> None:
@@ -170,13 +180,16 @@ class ConversationKeeper:
             if holding.copy is not None and holding.copy.target == address.node_id:
                 self._cancel_copy(holding)
 
-    def check_holdings(self) -> None:
+    def check_holdings(self, budget_bytes: int) -> None:
+        excess_keys = self._select_excess_holdings(MAX_BUDGET_SHARE * budget_bytes)
         now, self._leaving_ids = self._clock.now(), set(filter(self._is_alive, self._leaving_ids))
         for stable_key, holding in list(self._holdings.items()):
             conversation, holder_id = holding.conversation, holding.holder_id
-            is_evicted = not all(map(self._manager.get_block, (conversation.keys[0], stable_key)))
+            is_evicted = stable_key in excess_keys or not all(
+                map(self._manager.get_block, (conversation.keys[0], stable_key))
+            )
             if is_evicted or now >= conversation.kept_until:
-                self._cancel_copy(self._holdings.pop(stable_key))
+                self._abandon_copy(self._holdings.pop(stable_key))
                 if is_evicted and holder_id is not None and self._is_alive(holder_id):
                     answer = ConversationHeld(stable_key, conversation.request_id, False)
                     self._actor.send(ActorAddress(holder_id, STAGE_ACTOR_ID), answer)
@@ -185,6 +198,22 @@ class ConversationKeeper:
             elif holder_id is not None and not ((record := self._membership.get_member(holder_id)) and record.is_live):
                 holding.holder_id, holding.copied_at = None, now
         self._restore_copies()
+
+    def _select_excess_holdings(self, max_bytes: float) -> set[bytes]:
+        """Return the stable keys of the oldest holdings of the namespaces that take the most memory."""
+        if (excess_bytes := self.count_bytes() - max_bytes) <= 0:
+            return set()
+        namespace_bytes: Counter[bytes] = Counter()
+        ranks = []  # The bytes of each holding and of the newer ones of its namespace.
+        for stable_key, holding in reversed(self._holdings.items()):
+            namespace_bytes[holding.conversation.root_key] += holding.byte_count
+            ranks.append((namespace_bytes[holding.conversation.root_key], stable_key))
+        ranks.sort()
+        excess_keys = set()
+        while excess_bytes > 0:
+            excess_keys.add(stable_key := ranks.pop()[1])
+            excess_bytes -= self._holdings[stable_key].byte_count
+        return excess_keys
 
     def _answer_copy(self, sender: ActorAddress, answer: ConversationHeld, keys: list[bytes], deadline: float) -> None:
         """The answer starts the sender's next copy, which would evict the blocks that still await the disk."""
@@ -246,6 +275,12 @@ class ConversationKeeper:
 
     def _create_transfer(self, conversation: Conversation, target: NodeId, kind: TransferKind) -> Transfer:
         return Transfer(conversation.request_id, [], target, kind=kind, conversation=conversation)
+
+    def _abandon_copy(self, holding: _Holding) -> None:
+        """The target would otherwise retain the blocks as those of a running request, for `RETENTION_S`."""
+        if holding.copy is not None and self._is_alive(holding.copy.target):
+            self._sender.release_request(holding.copy.target, holding.conversation.request_id)
+        self._cancel_copy(holding)
 
     def _cancel_copy(self, holding: _Holding) -> None:
         if (copy := holding.copy) is not None:

@@ -30,7 +30,6 @@ MAX_DISK_SHARE = 7 / 8  # Of the space that other files leave, for a configured 
 STALL_TIME_S = 2.0  # While a job takes longer, lookups ignore the disk.
 READ_TIMEOUT_S = 10.0
 SPACE_CHECK_INTERVAL_S = 5.0  # Also the delay before a disk that failed is tried again.
-MAX_EXCESS_FACTOR = 3 / 2  # The free space varies, so the file is truncated only this far above its budget.
 INDEX_ENTRY_BYTES = 640  # The memory for a block that is only on disk.
 MAX_INDEX_SHARE = 1 / 8  # Of the memory budget, in addition to it.
 _SECRET_BYTES = 32
@@ -176,7 +175,8 @@ class DiskTier:
         else:
             share_bytes = (self._file_bytes + free_bytes) * MAX_DISK_SHARE
             self._max_file_bytes = min(share_bytes, self._budget_mib * 2**20)
-        if self._file_bytes > MAX_EXCESS_FACTOR * share_bytes:
+        # The free space varies, so an excess is tolerated, up to half of the share and up to the free space.
+        if self._file_bytes - share_bytes > min(free_bytes, share_bytes / 2):
             self._file_bytes = byte_count = int(share_bytes // self._slot_bytes) * self._slot_bytes
             for key in [key for key, extent in self._extents.items() if extent.offset >= byte_count]:
                 self._manager.erase_from_disk(key)
