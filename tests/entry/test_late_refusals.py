@@ -7,14 +7,12 @@ from stagewire.config import ComputeConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG
 from tests.support.entry import EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = [pytest.mark.extended, pytest.mark.simulations]
 
 TOLERANCE_S = 2
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a client that is ahead of a failure restarts its request")
 def test_resume_of_a_refused_request_gets_the_refusal_at_once():
     with EntryCluster(stall_timeout_s=10).start() as cluster:
         lost_entry, *others = cluster.entries
@@ -31,13 +29,9 @@ def test_resume_of_a_refused_request_gets_the_refusal_at_once():
         client.connect(others[0])
         cluster.wait_until(lambda: client.is_finished)
         assert client.stream.error_code == "stage_unavailable"
-        with expect_symptom():
-            assert client.stream.ended_at - resumed_at <= TOLERANCE_S
+        assert client.stream.ended_at - resumed_at <= TOLERANCE_S
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="the stall timer counts a lost attempt only at the next one"
-)
 def test_prompt_is_refused_on_time_while_its_stages_restart_repeatedly():
     model = replace(SMALL_CONFIG.model, stage_count=2)
     config = replace(SMALL_CONFIG, model=model, compute=ComputeConfig(prefill_delay_ms=20))
@@ -52,5 +46,4 @@ def test_prompt_is_refused_on_time_while_its_stages_restart_repeatedly():
             for stage in stages:
                 cluster.start_stage(stage.stage_index, stage.pipeline, host=stage.host)
         assert client.stream.error_code == "stage_unavailable"
-        with expect_symptom():
-            assert client.stream.ended_at - loss_times[0] <= cluster.config.entry.stall_timeout_s + TOLERANCE_S
+        assert client.stream.ended_at - loss_times[0] <= cluster.config.entry.stall_timeout_s + TOLERANCE_S

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoredRequest
 from stagewire.entry.requests.access import check_record, check_stored, create_not_found_error, open_request
 from stagewire.entry.requests.driver import Driver, Phase
+from stagewire.entry.requests.follower import is_advancing
 from stagewire.entry.requests.follower_table import ANNOUNCEMENT_LIFETIME_S
 from stagewire.entry.requests.key_search import Acceptance, KeySearch, create_majority_error
 from stagewire.entry.requests.progress_query import ProgressQuery
@@ -24,6 +26,7 @@ from stagewire.entry.requests.request_actor import RequestActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.requests.time_slice import TimeSlice
+from stagewire.entry.scheduler.settings import DISCOVERY_TIME_S
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
 from stagewire.entry.token_range import ClientTokens
@@ -107,7 +110,9 @@ class Resumer:
         stored = check_stored(request_id, await self._actor.fail_if_invalid(stored, record))
         if (outcome := stored.content.outcome) is not None:
             is_ahead = resume.last_event_id is not None and resume.last_event_id >= len(stored.content.token_ids)
-            if not (is_ahead and outcome.error_code == STAGE_UNAVAILABLE and rebuild_record):
+            if not (is_ahead and outcome.error_code == STAGE_UNAVAILABLE and rebuild_record) or (
+                await self._is_refusal_current(record, query)
+            ):
                 return self._state_factory.create_final_state(stored, record)
             # The request has advanced where the group did not see it, so this client's stream continues.
             record = await self._find_local_record(request_id) or await rebuild_record()
@@ -125,6 +130,16 @@ class Resumer:
             driver.adopt_tokens(resume.client_tokens, driver.update_state())
         with driver.expect_client():
             return state
+
+    async def _is_refusal_current(self, record: RequestRecord, query: ProgressQuery) -> bool:
+        """Return whether neither this node nor another driver can advance the refused request."""
+        self._state_factory.check_model(record)
+        has_pipeline = partial(self._table.dispatcher.has_usable_pipeline, record.fingerprint)
+        if not has_pipeline():
+            await asyncio.sleep(max(0.0, DISCOVERY_TIME_S - self._log.stores.uptime_s))
+            await query.wait_for_replies()
+        reports = query.merge_replies(record.compute_digest()).live_reports
+        return not (has_pipeline() or record.request_id in self._drivers or any(map(is_advancing, reports)))
 
     async def _resume_with_prompt(
         self, request_id: str, query: ProgressQuery, resume: Resume, rebuild_record: RecordBuilder
