@@ -7,7 +7,6 @@ from stagewire.config import ComputeConfig
 from stagewire.pipeline.priority import Priority
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.simulated_load import submit_prompt
 
 
@@ -19,7 +18,6 @@ def count_new_tokens(cluster, client):
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="lower classes raise the draft threshold of the highest")
 def test_batch_streams_leave_an_interactive_stream_its_drafts():
     model = replace(SMALL_CONFIG.model, stage_count=4, draft_acceptance=0.8)
     with SimulatedCluster(config=replace(SMALL_CONFIG, model=model, compute=ComputeConfig(delay_ms=5))) as cluster:
@@ -31,5 +29,4 @@ def test_batch_streams_leave_an_interactive_stream_its_drafts():
             cluster.world.run_for(0.1)
         shared_count = count_new_tokens(cluster, client)
         assert shared_count and not client.is_finished
-        with expect_symptom():
-            assert shared_count > 2 / 3 * alone_count
+        assert shared_count > 2 / 3 * alone_count

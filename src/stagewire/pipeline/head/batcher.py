@@ -156,7 +156,9 @@ class MicroBatcher:
 
     def update_plan(self) -> None:
         """Derive the sizes, the windows and the shares from the costs and the present load."""
-        self._ready += self._gate.update_limits(self.cost, self._streams, self.prompts.attempts)
+        self._ready += self._gate.update_limits(
+            self.cost, self._streams, self.prompts.attempts, self.drafts.count_mean_drafts
+        )
         cost, stream_count = self.cost, self.stream_count
         self._batch_size, self.token_time_s = cost.plan_decode(stream_count)
         # Tokens that wait here join one batch. That needs no limit if each travels alone.
@@ -165,7 +167,9 @@ class MicroBatcher:
         self._ring_batch_count = max(1, round(cost.predict_round_trip() / cost.predict_occupancy(1)))
         decode = DecodePlan(stream_count, self._batch_size, self.token_time_s, self._gate.top_priority)
         self.prompts.update_plan(cost, decode)
-        self.drafts.update_plan(cost, stream_count, self._batch_size, self.token_time_s)
+        top_count = self._gate.top_count  # Lower classes yield to drafts, so their delay is no cost.
+        top_size = self._batch_size if top_count == stream_count else cost.plan_decode(top_count)[0]
+        self.drafts.update_plan(cost, top_count, top_size, self.token_time_s)
 
     def _send_drafted_tokens(self, attempts: list[HeadAttempt]) -> None:
         self._ready += attempts

@@ -14,6 +14,7 @@ from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.draft_threshold import DraftThreshold
+from stagewire.pipeline.priority import Priority
 from stagewire.transport.interface import Timer
 
 LAP_WEIGHT = 1 / 8  # Of a stream's latest lap in its averages.
@@ -47,6 +48,11 @@ class DraftPlanner:
         self.threshold.update_plan(cost, stream_count, batch_size, lap_s)
         is_enabled = self.is_supported and self.max_count > 0
         self.is_active = is_enabled and self.threshold.compute_min_probability(0.0, 0.0) < 1
+
+    def count_mean_drafts(self, priority: Priority) -> int:
+        """Return the drafts that the streams of `priority` together send in one lap."""
+        counts = (stream.mean_draft_count for attempt, stream in self._streams.items() if attempt.priority is priority)
+        return round(sum(counts)) if self.is_active else 0
 
     def add_input(self, attempt: HeadAttempt) -> None:
         """The draft model processes the input while the pipeline does."""

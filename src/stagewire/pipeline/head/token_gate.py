@@ -3,7 +3,7 @@
 import bisect
 import math
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 
 from stagewire.pipeline.cost import PipelineCost
@@ -31,6 +31,7 @@ class TokenGate:
         self.queues: dict[Priority, _ClassQueue] = {}  # Of the classes that yield at present.
         self.running_count = 0  # The streams that may have a token in flight.
         self.top_priority = Priority.BATCH  # Of the streams.
+        self.top_count = 0  # The part of `running_count` with `top_priority`.
 
     def list_attempts(self) -> list[HeadAttempt]:
         return [attempt for queue in self.queues.values() for attempt in queue.attempts]
@@ -42,23 +43,33 @@ class TokenGate:
         return queue is not None
 
     def update_limits(
-        self, cost: PipelineCost, streams: Collection[HeadAttempt], prompts: Collection[HeadAttempt]
+        self,
+        cost: PipelineCost,
+        streams: Collection[HeadAttempt],
+        prompts: Collection[HeadAttempt],
+        count_drafts: Callable[[Priority], int],
     ) -> list[HeadAttempt]:
-        """Return the attempts whose tokens no longer wait. The input of a higher class leaves no idle capacity."""
+        """Return the attempts whose tokens no longer wait. The input of a higher class leaves no idle capacity.
+
+        Neither do the drafts of the highest class. `count_drafts` returns those of a class in one lap.
+        """
         waiting, old_queues = [attempt for attempt in self.list_attempts() if attempt in streams], self.queues
         priorities = [attempt.priority for attempt in streams if not attempt.is_held]
         input_priority = max((attempt.priority for attempt in prompts), default=Priority.BATCH)
         self.queues, self.running_count, self.top_priority = {}, 0, max(priorities, default=Priority.BATCH)
+        self.top_count = 0
         for priority in sorted(set(priorities), reverse=True):
             count = running_count = priorities.count(priority)
             if priority < input_priority:
                 running_count = 0
             elif self.running_count:
-                running_count = _count_spare_streams(cost, self.running_count, count, priority.min_share)
+                row_count = self.running_count + count_drafts(self.top_priority)
+                running_count = _count_spare_streams(cost, row_count, count, priority.min_share)
             if running_count < count:
                 released_at = old_queues[priority].released_at if priority in old_queues else -math.inf
                 self.queues[priority] = _ClassQueue(deque(), count - running_count, released_at)
             self.running_count += running_count
+            self.top_count += running_count * (priority is self.top_priority)
         return [attempt for attempt in waiting if not self.hold_token(attempt)]
 
     def release_tokens(self, token_s: float, token_time_s: float, now: float) -> Iterator[HeadAttempt]:
