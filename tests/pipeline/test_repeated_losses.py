@@ -7,7 +7,6 @@ from stagewire.pipeline.messages import PROMISED_WAIT_S
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
 from tests.pipeline.test_request_faults import FATAL_TOKEN_ID, crash_at_position, create_config
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.simulated_load import assert_no_failure, submit_prompt
 
 pytestmark = pytest.mark.extended
@@ -43,12 +42,7 @@ def count_opened_attempts(cluster):
         ("pause", (3, 3), 40),
         ("partition", (3, 5), 40),
         ("kill", (3, 3, 3), 40),
-        pytest.param(
-            "kill",
-            (3, 3, 3),
-            160,
-            marks=pytest.mark.xfail(strict=True, raises=KnownBugError, reason="last retries run one at a time"),
-        ),
+        ("kill", (3, 3, 3), 160),
     ],
 )
 def test_streams_resume_in_time_after_consecutive_stage_losses(cluster, fault, stage_indexes, stream_count):
@@ -71,8 +65,7 @@ def test_streams_resume_in_time_after_consecutive_stage_losses(cluster, fault, s
         lambda: all(item.stream.token_times[-1] > alive_at for item in clients), 10 + PROMISED_WAIT_S
     )
     assert_no_failure(cluster)
-    with expect_symptom():
-        assert has_resumed
+    assert has_resumed
 
 
 @pytest.mark.parametrize("fatal_position", [41, 44])
@@ -85,3 +78,28 @@ def test_stream_that_crashes_stages_among_many_suspects_fails_alone(cluster, mon
     cluster.clients = clients
     cluster.verify_completion(120)
     assert len(crashed_stages) == MAX_CRASH_COUNT
+
+
+def test_loss_during_overlapping_last_retries_fails_none_of_them(cluster):
+    clients = start_slow_streams(cluster, 160, 500)
+
+    def list_attempts():
+        return [attempt for entry in cluster.entries for attempt in entry.node.dispatcher.attempts.values()]
+
+    def count_overlapping_attempts():
+        return sum(attempt.is_overlapping and not attempt.has_token for attempt in list_attempts())
+
+    conditions = [
+        lambda: True,
+        lambda: count_opened_attempts(cluster) >= 140,
+        lambda: count_opened_attempts(cluster) >= 16,
+        lambda: count_overlapping_attempts() >= 2,
+    ]
+    for condition in conditions:
+        cluster.wait_until(condition, 60)
+        cluster.find_holder(0, 3).process.kill()
+        cluster.wait_until(lambda: not list_attempts())
+        cluster.start_stage(3, 0)
+    alive_at = cluster.world.now
+    cluster.wait_until(lambda: all(item.is_finished or item.stream.token_times[-1] > alive_at for item in clients), 40)
+    assert_no_failure(cluster)

@@ -234,7 +234,7 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     limits: AdmissionLimits | None = None  # Set while the request is not yet accepted.
     crash_position: int = 0  # The request may crash a stage before this position, and is a suspect until it is past.
     running_prefix: RunningPrefix | None = None
-    is_last_retry: bool = False  # Another crash would fail the request, so it runs beside no other suspect.
+    is_last_retry: bool = False  # Another crash would fail the request, so it should run beside no other suspect.
     is_detached: bool = False  # It has no client, even if it is not preemptible. `Credits` report later changes.
 
 
@@ -267,6 +267,7 @@ class PrefixReused(Message, tag="prefix_reused"):
     attempt_id: str
     position_count: int
     own_count: int = 0  # The last of those positions, which earlier attempts of the same request have computed.
+    is_overlapping: bool = False  # A last retry that may run beside other suspects, so no crash counts against it.
 
 
 Token = tuple[str, int, int | None, bytes]  # Attempt id, token index, token id or None at the end, log probabilities.
@@ -286,6 +287,7 @@ class AttemptAttached(Message, tag="attempt_attached"):
     start_position: int | None  # None if a `PrefixReused` follows.
     copy_targets: list[Location]
     tokens: list[Token]  # That the `OpenAttempt` lacked.
+    is_overlapping: bool = False  # As in `PrefixReused`.
 
 
 class FindTokens(Message, tag="find_tokens"):

@@ -186,7 +186,7 @@ class Dispatcher(Actor):
                 pool.update_views()  # A stage process keeps its model, so no view changes its pool.
             case PrefixReused():
                 if attempt := self.attempts.get(message.attempt_id):
-                    attempt.stream.record_start(attempt, message.position_count, message.own_count)
+                    attempt.stream.record_start(attempt, message)
             case AttemptAttached():
                 self._table.record_attachment(message)
                 self._handle_tokens(message.tokens)

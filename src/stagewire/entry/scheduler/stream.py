@@ -32,6 +32,7 @@ from stagewire.pipeline.messages import (
     Location,
     PositionRange,
     Prefill,
+    PrefixReused,
     Token,
     count_reserved_blocks,
     is_private_namespace,
@@ -103,6 +104,7 @@ class Attempt:
     move_target: PipelineView | None = None  # If set, the stream moves once its copies are complete.
     start_position: int | None = None  # None until every stage has opened it.
     has_token: bool = False
+    is_overlapping: bool = False  # As in `PrefixReused`.
     has_queried_tokens: bool = False
     queued_s: float = 0.0  # For which statuses showed its input behind other inputs, or without KV capacity.
 
@@ -528,12 +530,13 @@ class Stream:
         if len(self.token_ids) >= self.record.sampling.max_tokens:
             self._finish("length")
 
-    def record_start(self, attempt: Attempt, position: int, own_count: int) -> None:
+    def record_start(self, attempt: Attempt, message: PrefixReused) -> None:
         """An attempt that starts no later than the previous one shows that the work in between was lost.
 
         The first fault only sets the position to compare with, and a planned move is no fault.
         """
-        history, attempt.start_position = self.history, position
+        history, position, own_count = self.history, message.position_count, message.own_count
+        attempt.start_position, attempt.is_overlapping = position, message.is_overlapping
         if attempt is self.attempt and not self.token_ids:
             self._add_location(attempt.view.location, True)
         if attempt.reason is AttemptReason.NEW:
@@ -556,6 +559,7 @@ class Stream:
     def record_attachment(self, attempt: Attempt, message: AttemptAttached, now: float) -> None:
         """No work was lost, and the copies stay where they are."""
         attempt.running_id, attempt.start_position = message.running_id, message.start_position
+        attempt.is_overlapping = message.is_overlapping
         views = {view.location: view for view in self.pool.views if view is not attempt.view}
         self.record_standbys(attempt, [views[item] for item in message.copy_targets if item in views], now)
         if attempt.copy_targets != message.copy_targets:  # The next check of its standbys then sends them.
@@ -585,6 +589,8 @@ class Stream:
 
     def record_loss(self, attempt: Attempt, now: float) -> None:
         """Call it before `attempt` is closed because its pipeline broke."""
+        if attempt.is_overlapping and not attempt.has_token:
+            return
         if attempt.start_position is not None and (positions := attempt.estimate_running_positions()):
             view = attempt.view
             self.history.losses.append(PipelineLoss(view.location, positions, now, view.status.pipeline))

@@ -34,6 +34,7 @@ class HeadAttempt:
     is_detached: bool = False  # It has no client. Unless it is preemptible, its reservation still limits admission.
     readers: list[Reader] = field(default_factory=list)
     is_overdue: bool = False  # Its stream has waited so long for a token that its input yields to no class.
+    is_overlapping: bool = False  # As in `PrefixReused`.
     is_closed: bool = False
     has_token: bool = False
     has_end_token: bool = False

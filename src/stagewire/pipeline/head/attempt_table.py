@@ -18,7 +18,7 @@ from stagewire.pipeline.head.shared_prefixes import (
     remove_base,
     sum_blocks,
 )
-from stagewire.pipeline.head.suspects import list_startable_attempts
+from stagewire.pipeline.head.suspects import is_overlapping_retry, list_startable_attempts
 from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.head.turns import has_finished_turn, list_turn_victims
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
@@ -241,7 +241,9 @@ class HeadAttemptTable:
             attempt.setup_s = self._clock.now() - attempt.started_at + input_s
             own_count = int(max(0, position - attempt.inherited_count * BLOCK_POSITIONS))
             for reader in attempt.readers:
-                self._actor.send(reader.entry, PrefixReused(reader.attempt_id, position, own_count))
+                self._actor.send(
+                    reader.entry, PrefixReused(reader.attempt_id, position, own_count, attempt.is_overlapping)
+                )
             self.batcher.add_input(attempt)
             self._start_followers()
             self.batcher.send_batches()
@@ -395,6 +397,7 @@ class HeadAttemptTable:
                     return
                 self._end_attempt(victim, EndReason.PREEMPTED)
                 continue
+            attempt.is_overlapping = is_overlapping_retry(attempt, self.attempts.values(), self._clock.now())
             self._waiting.remove(attempt)
             wiring, cost = self._wiring, self.batcher.cost
             attempt.unopened_count, attempt.started_at = len(wiring.members), self._clock.now()

@@ -29,7 +29,9 @@ def build_attachment(attempt: HeadAttempt, request: OpenAttempt) -> AttemptAttac
     indexes = range(other.input_count - other.prompt_count, attempt.position_count - own.prompt_count + 1)
     tokens = [(other.attempt_id, *token) for token in zip(indexes, token_ids, logprobs, strict=False)]
     start_position = attempt.start_position if attempt.unopened_count == 0 else None
-    return AttemptAttached(other.attempt_id, own.attempt_id, start_position, own.copy_targets, tokens)
+    return AttemptAttached(
+        other.attempt_id, own.attempt_id, start_position, own.copy_targets, tokens, attempt.is_overlapping
+    )
 
 
 class ReaderTable:
