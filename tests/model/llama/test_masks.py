@@ -1,6 +1,7 @@
 """Masks are computed outside the forward pass, and do not depend on when or where."""
 
 import functools
+import gc
 import json
 import subprocess
 import sys
@@ -147,8 +148,11 @@ def test_replay_does_not_wait_for_a_long_one_which_ends_when_it_is_cancelled(mod
         is_closed.set()
 
 
-def compute_masks_with_fixed_cost(model, monkeypatch, token_count, *, mask_s=0.0, token_s=0.0):
-    """Return the number of masks that each matcher of one sequence computed."""
+GROWING_HEAPS = pytest.mark.parametrize("bytes_per_s", [masks.STATE_BYTES_PER_S, None])
+
+
+def compute_masks_with_fixed_cost(model, monkeypatch, token_count, *, mask_s=0.0, token_s=0.0, bytes_per_s=0):
+    """Return the number of masks that each matcher of one sequence computed. `bytes_per_s` None is an unknown heap."""
     clock, mask_counts, create_matcher = SimpleNamespace(now=0.0), [], masks.create_matcher
 
     class TimedMatcher:
@@ -163,6 +167,7 @@ def compute_masks_with_fixed_cost(model, monkeypatch, token_count, *, mask_s=0.0
 
     monkeypatch.setattr(masks, "create_matcher", TimedMatcher)
     monkeypatch.setattr(masks, "time", SimpleNamespace(thread_time=lambda: clock.now))
+    monkeypatch.setattr(masks, "read_heap_bytes", lambda: None if bytes_per_s is None else clock.now * bytes_per_s)
     scheduler = masks.MaskScheduler(model.sampler._tokenizer)
     sequence = scheduler.open_sequence("start: /a+/", [])
     for _ in range(token_count):
@@ -173,20 +178,37 @@ def compute_masks_with_fixed_cost(model, monkeypatch, token_count, *, mask_s=0.0
 
 
 @pytest.mark.extended
-def test_states_of_quick_masks_are_freed(model, monkeypatch):
-    mask_counts = compute_masks_with_fixed_cost(model, monkeypatch, 2100, mask_s=2**-9)
+@GROWING_HEAPS
+def test_states_of_quick_masks_are_freed(model, monkeypatch, bytes_per_s):
+    mask_counts = compute_masks_with_fixed_cost(model, monkeypatch, 2100, mask_s=2**-9, bytes_per_s=bytes_per_s)
     assert mask_counts == [masks.MAX_MATCHER_WORK_S * 2**9 + 1, 52]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="CPU time decides that a grammar's state is too large")
 def test_slow_cpu_fails_no_sequence(model, monkeypatch):
-    with expect_symptom(ValueError, match="too expensive"):
-        assert sum(compute_masks_with_fixed_cost(model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50)) == 101
+    assert sum(compute_masks_with_fixed_cost(model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50)) == 101
 
 
-def test_sequence_fails_if_its_rebuilt_matcher_exceeds_the_limit(model, monkeypatch):
+def test_slow_cpu_rebuilds_no_small_matcher(model, monkeypatch):
+    assert compute_masks_with_fixed_cost(model, monkeypatch, 100, mask_s=1.0, bytes_per_s=2**10) == [101]
+
+
+@pytest.mark.skipif(masks.read_heap_bytes() is None, reason="the allocator has no mallinfo2")
+@pytest.mark.parametrize("buffer_bytes", [2**12, 2**26])
+def test_heap_size_includes_the_allocations_of_other_threads(buffer_bytes):
+    gc.collect()
+    buffers, initial_bytes = [], masks.read_heap_bytes()
+    thread = threading.Thread(target=buffers.extend, args=[(bytes(buffer_bytes) for _ in range(2**26 // buffer_bytes))])
+    thread.start()
+    thread.join()
+    assert masks.read_heap_bytes() - initial_bytes > 2**25
+
+
+@GROWING_HEAPS
+def test_sequence_fails_if_its_rebuilt_matcher_exceeds_the_limit(model, monkeypatch, bytes_per_s):
     with pytest.raises(ValueError, match="the schema is too expensive") as raised:
-        compute_masks_with_fixed_cost(model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50)
+        compute_masks_with_fixed_cost(
+            model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50, bytes_per_s=bytes_per_s
+        )
     values = (value for entry in raised.traceback for value in entry.locals.values())
     assert not any(isinstance(value, masks.create_matcher) for value in values), "the error retains the matcher"
 

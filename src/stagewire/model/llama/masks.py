@@ -1,7 +1,7 @@
 """Computes the token masks of a stage's sequences on other threads, so that no forward pass waits for a grammar.
 
 A mask depends only on the grammar and the tokens. llguidance frees no states and does not report their size, so CPU
-time limits a matcher's memory. It also chooses the thread.
+time estimates a matcher's memory, unless the whole heap has grown by less. CPU time also chooses the thread.
 """
 
 import functools
@@ -14,13 +14,15 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from llguidance import LLTokenizer
 
 from stagewire.model.fork_server import STACK_BYTES
+from stagewire.model.llama.heap_usage import read_heap_bytes
 from stagewire.model.llama.matcher import create_matcher, replay_tokens
 from stagewire.model.llama.output_matcher import OutputMatcher, find_extension_bits
 
 SLOW_MASK_S = 0.003  # Above the cost of visiting a vocabulary, a mask's time goes into building lexer states.
 SLOWEST_MASK_S = 0.1  # Only ambiguous patterns take longer.
 REPLAY_SLICE_S = 0.05  # After this much CPU time, a replay queues behind the others.
-MAX_CACHED_WORK_S = 1.0  # Of all sequences together. A second of slow masks leaves up to about 100 MiB of states.
+STATE_BYTES_PER_S = 100 * 2**20  # The most that a second of CPU time leaves.
+MAX_CACHED_WORK_S = 1.0  # Of the slow masks of all sequences together.
 MAX_MATCHER_WORK_S = 4.0  # Of a matcher's masks before it is rebuilt, and of its replay before the sequence fails.
 _THREAD_STACK_BYTES = 2 * STACK_BYTES  # The entry node compiled the grammar within `STACK_BYTES`.
 
@@ -39,6 +41,20 @@ class SequenceMasks:
         self.work_s = 0.0  # Of `replay`, or else of the masks of `matcher`.
         self.cached_work_s = 0.0  # Of the slow masks of `matcher`.
         self.last_work_s = 0.0
+        self.initial_heap_bytes: int | None = None  # When `work_s` was 0.
+
+    def discount_work(self, heap_bytes: int | None) -> None:
+        """Count only the CPU time that the heap's growth confirms. A slow CPU, or a wide schema, builds far less."""
+        if heap_bytes is not None and self.initial_heap_bytes is not None:
+            if heap_bytes < self.initial_heap_bytes:  # Other threads have freed memory, which hides the growth.
+                self.initial_heap_bytes = heap_bytes
+            max_work_s = (heap_bytes - self.initial_heap_bytes) / STATE_BYTES_PER_S
+            self.work_s, self.cached_work_s = min(self.work_s, max_work_s), min(self.cached_work_s, max_work_s)
+
+    def has_excess_work(self) -> bool:
+        if self.work_s > MAX_MATCHER_WORK_S:
+            self.discount_work(read_heap_bytes())
+        return self.work_s > MAX_MATCHER_WORK_S
 
 
 class MaskScheduler:
@@ -113,29 +129,37 @@ class MaskScheduler:
             text_matcher = create_matcher(self._tokenizer, masks.grammar, bool(masks.token_ids))
             matcher = OutputMatcher(self._tokenizer, self._extension_bits, masks.grammar, text_matcher)
             masks.replay = matcher, replay_tokens(matcher, masks.token_ids[:-1], masks.is_replay_exact)
-            masks.work_s = 0.0
+            masks.work_s, masks.initial_heap_bytes = 0.0, read_heap_bytes()
         (matcher, steps), started_at = masks.replay, time.thread_time()
         if all(time.thread_time() <= started_at + REPLAY_SLICE_S for _ in steps):
             masks.matcher, masks.replay, masks.work_s, masks.cached_work_s = matcher, None, 0.0, 0.0
+            masks.initial_heap_bytes = read_heap_bytes() if len(masks.token_ids) > 1 else masks.initial_heap_bytes
             return matcher
         masks.work_s += time.thread_time() - started_at
-        if masks.work_s > MAX_MATCHER_WORK_S:
+        if masks.has_excess_work():
             masks.replay = None
             raise ValueError(
                 f"the schema is too expensive: its state after {len(masks.token_ids)} tokens needs over "
-                f"{MAX_MATCHER_WORK_S:g} s of CPU time"
+                f"{MAX_MATCHER_WORK_S:g} s of CPU time and about {MAX_MATCHER_WORK_S * STATE_BYTES_PER_S / 2**20:g} MiB"
             )
         return None
 
     def _record_work(self, masks: SequenceMasks, work_s: float) -> None:
         masks.last_work_s = work_s
         masks.work_s += work_s
-        if masks.work_s > MAX_MATCHER_WORK_S:
+        if masks.has_excess_work():
             masks.matcher = None
         if work_s > SLOW_MASK_S:
             with self._lock:
                 masks.cached_work_s += work_s
                 self._slow_sequences.add(masks)
-                if sum(item.cached_work_s for item in self._slow_sequences) > MAX_CACHED_WORK_S:
+                if self._has_excess_cached_work():
+                    heap_bytes = read_heap_bytes()
+                    for item in self._slow_sequences:
+                        item.discount_work(heap_bytes)
+                if self._has_excess_cached_work():
                     largest = max(self._slow_sequences, key=lambda item: item.cached_work_s)
                     largest.matcher, largest.cached_work_s = None, 0.0
+
+    def _has_excess_cached_work(self) -> bool:
+        return sum(item.cached_work_s for item in self._slow_sequences) > MAX_CACHED_WORK_S
