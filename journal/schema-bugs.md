@@ -39,7 +39,7 @@ Each section describes the code at the time of its fix. The [known issues](../do
   token shows which number the model means, so the rule that keeps valid values stays. No valid answer is right for 8.
 - **Later:** [The same under `multipleOf`](schema-bugs.md#314159-became-31e18-under-multipleof-001).
 
-## Open: a wide schema fails on a slow or busy CPU
+## A wide schema failed on a slow or busy CPU
 
 - **Found by:** An independent tester (a model).
 - **Symptom:** Records with an `anyOf` of 80 `required` lists ended with `generation_failed`, at a token that depended on
@@ -47,7 +47,7 @@ Each section describes the code at the time of its fix. The [known issues](../do
 - **Cause:** [The limit on a stream's memory](schema-bugs.md#one-streams-grammar-state-had-no-limit) fails a replay after 4 s of CPU time. This one had built only 29 MiB after 6 s.
 - **Fix:** One was written but not released. It limited llguidance's counts of parser items and lexer fuel, which only a verbose
   error reports. Those records then paused for 38 s instead of failing, one stream could use 663 MiB, and no tester had tried it.
-- **Test:** `test_slow_cpu_fails_no_sequence` (`xfail`)
+- **Later:** [Fixed by measuring the heap](bugs/slow-cpu-fails-schema.md).
 
 ## One stream's grammar state had no limit
 

@@ -12,5 +12,8 @@ alone. The last stream now resumes after 19 s. [The options](../suspect-overlap.
 and a stream that really crashes stages among 40 others.
 
 **Cost.** One field in `OpenAttempt`. A bystander can share the third crash of a fatal request, but never the fourth.
-Last retries are still serial: a third loss of the same stage index, with no token in between, sends the suspects then
-in flight (about a fifth, on these links) through one open and one lap each.
+
+**Later.** Last retries were still serial, so after a third loss of one stage index the last of 160 streams was late. They
+now overlap too, between 10 and 20 s. Stage 0 marks such an attempt in `PrefixReused`, which precedes its first pass, and no
+crash counts against it. So a bystander still never fails, but a fatal request in such a queue can end more than four
+processes. The test is `test_loss_during_overlapping_last_retries_fails_none_of_them`.
