@@ -8,11 +8,15 @@
 **Cause.** A client that was ahead of the recorded failure was taken for one from a partition, and its request ran again.
 Nearly every client of a killed entry node is ahead.
 
-**Fix.** It runs again only if this node has a usable pipeline or a driver, or another driver advances it. A node that
-has just started first waits for its discovery. Of 60 resumes, none waits over 3 s, instead of all.
+**Fix.** If no pipeline and no driver can advance it, its timer continues from the client's last token. That time is
+estimated from the client's lead and the timeline's token time. If it has expired, the client gets the recorded failure.
+Of 60 resumes, none waits over 3 s, instead of all.
 
-**Cost.** A client that leaves the only side of a partition with a pipeline gets the recorded failure at once, where it
-used to wait up to 60 s for the partition's end.
+**What failed.** Returning the recorded failure whenever the node has no usable pipeline. That refused a client which
+resumed just as a partition ended, and `tests/entry/test_agreement.py` caught it.
+
+**Cost.** The estimate is for an idle pipeline. A client that leaves a busy side of a partition can be refused under 60 s
+after its last token, if the other side has recorded the failure and still has no pipeline. Drafts make it later.
 
 **Unchanged.** A client that is ahead and resumes before the refusal restarts the timer once, because no node knows when
 it got those tokens. That delays the refusal by as long as the client took to resume.

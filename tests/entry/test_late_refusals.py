@@ -47,3 +47,23 @@ def test_prompt_is_refused_on_time_while_its_stages_restart_repeatedly():
                 cluster.start_stage(stage.stage_index, stage.pipeline, host=stage.host)
         assert client.stream.error_code == "stage_unavailable"
         assert client.stream.ended_at - loss_times[0] <= cluster.config.entry.stall_timeout_s + TOLERANCE_S
+
+
+@pytest.mark.parametrize("lead_s", [3, 8])
+def test_client_that_is_seconds_ahead_of_a_refusal_gets_it_that_much_later(lead_s):
+    with EntryCluster(stall_timeout_s=10).start() as cluster:
+        lost_entry, *others = cluster.entries
+        client = cluster.submit_request(sampling=SamplingParams(max_tokens=4000, ignore_eos=True), entry=lost_entry)
+        cluster.wait_until(lambda: len(client.stream.texts) > 10)
+        cluster.isolate_machines(*others)
+        cluster.world.run_for(lead_s)
+        client.disconnect()
+        for machine in (lost_entry, *cluster.stages):
+            machine.process.kill()
+        cluster.network.heal()
+        cluster.wait_until(lambda: cluster.world.get_events("request_finished", status="failed"))
+        failed_at = cluster.world.now  # The time without a driver has delayed it.
+        client.connect(others[0])
+        cluster.wait_until(lambda: client.is_finished)
+        assert client.stream.error_code == "stage_unavailable"
+        assert client.stream.token_times[-1] + 10 <= client.stream.ended_at <= failed_at + lead_s + 1
