@@ -1,13 +1,15 @@
 """What a node can tell about a group without a message. These estimates choose what to try, and never an answer."""
 
-from collections.abc import Collection
+import math
+from collections.abc import Callable, Collection
 
-from stagewire.entry.request_log.directory import StoreDirectory
+from stagewire.entry.request_log.directory import Peer, StoreDirectory
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, BlockedGroup, StoreId
 from stagewire.entry.request_log.view_table import ViewTable
-from stagewire.entry.request_log.views import Member, View
+from stagewire.entry.request_log.views import Member, View, choose_members
 
 RECONNECT_TIME_S = 0.5  # A store that failed a call this recently may only have been late.
+MAX_OUTAGE_S = 5.0  # Then a group that waits for a view change is blocked, because its calls have timed out.
 MAX_CLOSED_GROUP_COUNT = 8  # Of one shard. Each costs a keyed prompt a read, and a reboot a view change.
 
 
@@ -15,6 +17,20 @@ class GroupMonitor:
     def __init__(self, stores: StoreDirectory, views: ViewTable) -> None:
         self._stores = stores
         self._views = views
+        self._outage_times_s: dict[int, float] = {}  # The uptime since which each view, by its id, has not served.
+
+    def update_outages(self, is_sealed: Callable[[View], bool]) -> None:
+        """A voter that answers may still be unable to vote, which only the duration of the outage shows."""
+        self._outage_times_s = {
+            view.view_id: self._outage_times_s.get(view.view_id, self._stores.uptime_s)
+            for view in self._views.active_views.values()
+            if is_sealed(view) or not self.has_majority(view) or self._awaits_unwritable_voter(view)
+        }
+
+    def _awaits_unwritable_voter(self, view: View) -> bool:
+        """Return whether a rebooted member makes the view change, which needs the vote of a store that cannot write."""
+        has_unproven_member = self.count_proven_members(view) + len(self.list_missing_members(view)) < len(view.members)
+        return has_unproven_member and self.count_proven_members(view, must_write=True) < view.majority
 
     def list_missing_members(self, view: View) -> list[Member]:
         return [member for member in view.members if self._stores.get_peer(member.store_id) is None]
@@ -43,8 +59,58 @@ class GroupMonitor:
     def can_accept_requests(self, view: View) -> bool:
         return self.admits_new_requests(view) and self.has_writable_majority(view)
 
+    def add_witness(self, shard: int, members: tuple[Member, ...]) -> tuple[Member, ...]:
+        """Give a first view of two a third member from a majority that this node does not reach, as in a partition.
+
+        The two are still a majority. Once the third answers, the group survives the loss of either.
+        """
+        candidates = {
+            member
+            for view in (self._views.active_views.values() if len(members) == MIN_STORE_COUNT else ())
+            if len(missing := self.list_missing_members(view)) >= view.majority
+            for member in missing
+            if not self.is_forgotten(view, member)
+        }
+        return members + choose_members(shard, sorted(candidates, key=repr))[:1]
+
+    def is_witness(self, view: View, member: Member) -> bool:
+        """Return whether `member` has been silent since before the group's creation."""
+        silence_s = self._stores.get_failure_duration_s(member.store_id)
+        return view.epoch == 0 and silence_s >= self._views.get_time_s(view.group_id)
+
+    def choose_members(self, view: View) -> tuple[Member, ...]:
+        """Return the members that the group should have among the writable stores.
+
+        A shard's further group keeps its members while a node reaches a majority of them, but none of the shard's
+        preferred stores. That node would otherwise create another group after each change.
+        """
+        members = self._stores.choose_members(view.shard)
+        if members == view.members or len(view.members) <= MIN_STORE_COUNT:
+            return members
+        peers = [peer for each in view.members if (peer := self._stores.get_peer(each.store_id))]
+        is_intact = sum(peer.is_writable and not peer.is_draining for peer in peers) == len(view.members)
+        is_further = any(
+            other.rank < view.rank and self.can_accept_requests(other)
+            for other in self._views.list_shard_views(view.shard)
+        )
+        if is_intact and is_further and not view.is_closed:
+            for peer in self._stores.responsive_peers.values():
+                if _reaches_majority(peer, view.members) and not _reaches_majority(peer, members):
+                    return tuple(map(Peer.create_member, peers))
+        return members
+
     def is_forgotten(self, view: View, member: Member) -> bool:
         return (view.view_id, member.store_id) in self._stores.forgotten_members
+
+    def count_silent_members(self, view: View) -> int:
+        return sum(not self.is_forgotten(view, each) for each in self.list_missing_members(view))
+
+    def find_silent_majority(self) -> View | None:
+        """Return a view whose silent members are a majority of it, and enough to form another group."""
+        views = self._views.active_views.values()
+        return next(
+            (view for view in views if self.count_silent_members(view) >= max(MIN_STORE_COUNT, view.majority)), None
+        )
 
     def is_change_quorum(self, view: View, voters: Collection[StoreId], proven_count: int) -> bool:
         """Return whether `voters` may choose the successor of `view`: a proven majority, or else every member.
@@ -87,29 +153,44 @@ class GroupMonitor:
         is_second_site = len(sites) == 1 and stores.local_peer.site not in sites
         return len(view.members) < min(len(peers), 3) or (is_second_site and any(p.site not in sites for p in peers))
 
+    def _list_lost_members(self, view: View, missing: list[Member]) -> list[Member]:
+        """Return the `missing` members that may not be running, unless the group can continue without them."""
+        stores = self._stores
+        lost = [each for each in missing if stores.is_isolated or not stores.is_reported_alive(each)]
+        late = [each.store_id for each in missing if each not in lost]
+        voters = [each.store_id for each in view.members if stores.get_peer(each.store_id)]
+        return [] if self.is_change_quorum(view, voters + late, self.count_proven_members(view) + len(late)) else lost
+
     def describe_group(self, view: View) -> BlockedGroup:
         """Describe why the group does not answer."""
-        name = f"group {view.group_id} of the request log"
+        name, late_addresses = f"group {view.group_id} of the request log", []
         missing = [member for member in self.list_missing_members(view) if not self.is_forgotten(view, member)]
-        if missing:
-            stores = ", ".join(f"store {member.store_id} at {member.address}" for member in missing)
+        if lost := self._list_lost_members(view, missing):
+            stores = ", ".join(f"store {member.store_id} at {member.address}" for member in lost)
             message = (
                 f"{name} has no majority without {stores}; restart those entry nodes with their data directories, "
                 "or, only for machines that are gone for good, run `stagewire forget ADDRESS`"
             )
-        elif len(view.members) == 1 and not self._stores.responsive_peers:
+        elif len(view.members) == 1 and not (missing or self._stores.responsive_peers):
             message = f"{name} has only this store, whose disk may have been restored; start another entry node"
         else:
-            addresses = [member.address for member in view.members]
+            late_addresses = [member.address for member in view.members]
             message = (
-                f"{name} has no majority that can write in time; retry, and check the disks and the load of the "
-                f"entry nodes at {', '.join(addresses)}"
+                f"{name} has no majority that can write in time; retry, and check the disks, the load and the network "
+                f"of the entry nodes at {', '.join(late_addresses)}"
             )
-        return BlockedGroup(view.group_id, view.shard, [member.address for member in missing], message)
+        addresses = [] if self.can_change_view(view) else [member.address for member in missing]
+        return BlockedGroup(view.group_id, view.shard, addresses, message, late_addresses)
 
     def list_blocked_groups(self) -> list[BlockedGroup]:
         return [
             self.describe_group(view)
             for view in self._views.active_views.values()
-            if not self.has_majority(view) and not self.may_answer_soon(view)
+            if not (self.has_majority(view) or self.may_answer_soon(view))
+            or self._stores.uptime_s - self._outage_times_s.get(view.view_id, math.inf) > MAX_OUTAGE_S
         ]
+
+
+def _reaches_majority(peer: Peer, members: Collection[Member]) -> bool:
+    count = sum(each.store_id == peer.store_id or each.store_id in peer.reached_stores for each in members)
+    return count > len(members) // 2

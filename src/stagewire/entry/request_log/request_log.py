@@ -1,7 +1,7 @@
 """The replicated log of accepted requests, as the rest of an entry node uses it. docs/request-log.md has the rules."""
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -43,6 +43,8 @@ from stagewire.errors import UsageError
 FORGET_TIMEOUT_S = 10.0
 
 T = TypeVar("T")
+# Returns whether a key may exist, given its ids in the groups that have no majority.
+GroupSearch = Callable[[list[str]], Awaitable[bool]]
 
 
 class _LogActor(LargeCallActor):
@@ -159,12 +161,40 @@ class RequestLog:
         location.may_exist |= error_message is not None
         return location
 
-    async def create_request(self, location: Location, record: bytes) -> StoredRequest:
-        """Return once a majority has fsynced `record`, or return the request that a concurrent retry created."""
-        value = self.context.create_value(
-            location.group_id, self.context.create_nonce(location.group_id), Content(record)
+    async def create_request(
+        self, location: Location, record: bytes, search_groups: GroupSearch | None = None
+    ) -> StoredRequest:
+        """Return once a majority has fsynced `record`, or return the request that a concurrent retry created.
+
+        An idempotent key needs `search_groups`. If its ballot was lost, the shard's other groups are searched again.
+        """
+        key, group_id = parse_request_id(location.request_id)[0], location.group_id
+        value = self.context.create_value(group_id, self.context.create_nonce(group_id), Content(record))
+        ballot, location.owned_ballot = location.owned_ballot, None
+
+        def add_request(known: Value | None) -> Value | None:
+            view = self._views.views[group_id]
+            is_admitted = self._groups.admits_new_requests(view) and value.is_from_closed_group == view.is_closed
+            return known or (value if is_admitted else None)
+
+        async def confirm_absence() -> None:
+            if search_groups:
+                lookup = await self._locator.look_up_key(key, group_id, must_fence=True)
+                if lookup.requests or await search_groups(lookup.unread_ids):
+                    raise create_unavailable_error("another entry node may just have accepted the same key; retry")
+
+        owned = (ballot, None) if ballot else None
+        result = await self._proposer.update_register(
+            group_id, key, add_request, is_creation=True, owned=owned, confirm_absence=confirm_absence
         )
-        return await self._create_value(location, value)
+        if (request := decode_result(result, key, group_id)) is None:
+            raise create_unavailable_error(f"group {group_id} of the request log has just closed or retired; retry")
+        request.is_created_here = request.nonce == value.nonce
+        return request
+
+    async def fence_key(self, key: str, view: View) -> bool:
+        """As `Proposer.fence_register`."""
+        return await self._proposer.fence_register(view, key)
 
     async def read_request(self, request_id: str) -> StoredRequest | None:
         """Return the request or its tombstone, or None if it certainly does not exist. Complete a pending decision.
@@ -318,6 +348,7 @@ class RequestLog:
 
         If it `may_return`, it stays in the groups that would otherwise shrink, and that have a majority without it.
         """
+        self.context.rows.is_draining = True
         self.stores.begin_drain(may_return)
 
     def is_needed_by_request(self, request_id: str) -> bool:
@@ -338,6 +369,7 @@ class RequestLog:
             has_content = view.group_id in content_groups
             # A member's vote is needed even without content. If it left, the others might need `forget`.
             is_awaited = self._is_needed(view) and (has_content or view.get_member(self.store_id) is not None)
+            is_awaited |= self._may_be_chosen(view)
             if is_awaited and not self._groups.can_change_view(view):
                 return self._groups.describe_group(view).message
             if has_content and (is_awaited or self._groups.awaits_space(view)):
@@ -376,28 +408,20 @@ class RequestLog:
             "stores_writable": len(self.stores.list_writable_stores()),
         }
 
-    async def _create_value(self, location: Location, value: Value) -> StoredRequest:
-        key, group_id = parse_request_id(location.request_id)[0], location.group_id
-        ballot, location.owned_ballot = location.owned_ballot, None
-
-        def add_request(known: Value | None) -> Value | None:
-            return known or (value if self._groups.admits_new_requests(self._views.views[group_id]) else None)
-
-        result = await self._proposer.update_register(
-            group_id, key, add_request, is_creation=True, owned=(ballot, None) if ballot else None
-        )
-        if (request := decode_result(result, key, group_id)) is None:
-            raise create_unavailable_error(f"group {group_id} of the request log has just closed or retired; retry")
-        request.is_created_here = request.nonce == value.nonce
-        return request
-
     def _find_view(self, request_id: str) -> View | None:
         key, group_id = parse_request_id(request_id)
         if group_id := group_id or self._importer.get_group_id(key):
             return self._views.views.get(group_id)
         return next(iter(self._views.list_shard_views(get_shard(key))), None)
 
+    def _may_be_chosen(self, view: View) -> bool:
+        """Return whether this store has staged the rows of a successor of `view`, and so has agreed to be a member."""
+        state = self.context.rows.groups.get(view.group_id)
+        return state is not None and state.view.view_id == view.view_id and bool(state.staged_offsets)
+
     def _is_needed(self, view: View) -> bool:
+        if self._may_be_chosen(view):
+            return True
         if view.get_member(self.store_id) is None:
             return self._maintenance.has_rows_to_offer(view)
         # Of two members that start to drain together, at least one learns of the other's drain.
@@ -407,6 +431,6 @@ class RequestLog:
 
     def _can_leave(self, view: View) -> bool:
         if view.get_member(self.store_id) is None:
-            return self._groups.has_majority(view)
+            return self._groups.has_majority(view) or (self._may_be_chosen(view) and self._groups.can_change_view(view))
         members = self._actor.view_changer.choose_successor_members(view, [self.store_id])
         return bool(members) and self._groups.can_change_view(view)
