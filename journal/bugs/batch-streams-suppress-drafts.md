@@ -11,6 +11,8 @@ counted their delay as a cost.
 
 **Test.** `tests/pipeline/test_draft_priority.py`.
 
-**Cost.** The laps of lower classes include those drafts.
+**Cost.** Lower classes lose what the drafts take. Simulated, with 60 batch streams over links of 200 ms, in tokens/s: one
+interactive stream rose from 2 to 7 and the batch class fell from 141 to 107; twelve rose from 28 to 72, and it fell from
+143 to 88. Over links of 2 ms, nothing changed.
 
 **Not examined.** The tester saw once that a lone stream gets no drafts if the links turn slow within an epoch.

@@ -23,7 +23,7 @@ classifier remove every agent's protection.
 **Test.** `tests/pipeline/test_memory_overhead.py`. Its last test bounds the peak resident size of real processes
 under mixed traffic. No test runs under a cgroup limit.
 
-**Cost.** The prefix cache is smaller by what it used to exceed. A slab can be larger, so a shrinking budget returns
+**Cost.** No time beyond the noise: 250 requests took 6.7 to 8.1 s, and 6.8 to 7.4 s before, with equal text. The prefix cache is smaller by what it used to exceed. A slab can be larger, so a shrinking budget returns
 memory in larger units. A custom backend gets an `array` in `SamplingState.token_ids`.
 
 **Open.** Admission reserves a shared prefix once, but each stream keeps about 16 bytes for each of its tokens. If those
