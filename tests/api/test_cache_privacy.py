@@ -170,3 +170,10 @@ def test_deleted_namespace_is_not_assigned_during_or_directly_after_a_partition(
     if is_healed:
         cluster.world.network.heal()
     assert cluster.assign_namespace(isolated, "a" * 32) != deleted
+
+
+def test_delete_of_a_private_retry_retires_the_namespace_of_its_failed_try(cluster):
+    entry, namespace = cluster.entries[0], cluster.get_namespace(scope := "a" * 32)
+    retry = replace(RECORD, cache_namespace=RECORD.request_id, cache_scope=scope)
+    entry.process.run_until_complete(cluster.generations[entry.node].retire_namespace(retry))
+    assert cluster.get_namespace(scope) != namespace

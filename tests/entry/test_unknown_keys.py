@@ -141,7 +141,7 @@ def test_draining_node_tells_whether_the_key_may_exist(key):
 
 
 def create_shared_record(cluster, namespace, **fields):
-    return replace(cluster.create_record("key", **fields), cache_namespace=namespace, has_cache_scope=True)
+    return replace(cluster.create_record("key", **fields), cache_namespace=namespace, cache_scope="scope")
 
 
 def list_retired_namespaces(cluster):

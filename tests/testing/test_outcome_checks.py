@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import time
 from contextlib import closing
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -11,10 +12,11 @@ import pytest
 from stagewire.client import StatusError, TokenStream
 from stagewire.client.events import ServerEvent
 from stagewire.entry.request_log.ids import GROUP_ID_LENGTH, format_request_id
-from stagewire.testing import recording, reference_comparison
+from stagewire.testing import load_worker, recording, reference_comparison
 from stagewire.testing.checks import describe_item_mismatch
 from stagewire.testing.history import FaultRecord, HistoryWriter, StreamRecord, ToolCall, load_history
 from stagewire.testing.promises import verify_promises
+from stagewire.testing.workloads import WorkloadSpec
 from tests.support.histories import CONFIG, build_attempt_event, build_history, build_stream
 
 KILL, PARTITION = FaultRecord(0.5, "kill", "a", 2.0), FaultRecord(0.5, "partition", "a", 2.0)
@@ -154,3 +156,21 @@ def test_empty_fault_list_excuses_nothing(tmp_path):
             writer.write_record(record)
     (fault_path := tmp_path / "faults.jsonl").touch()
     assert verify_promises(load_history([path], [fault_path]), [])[0].status == "fail"
+
+
+async def test_request_is_audited_before_it_may_expire(monkeypatch):
+    plan = load_worker.WorkerPlan(
+        ["localhost:1"], None, WorkloadSpec(stream_count=1), CONFIG, "", 0, 1, 0, False, False
+    )
+    worker, audited = load_worker.LoadWorker(plan), []
+
+    async def audit_request(client, record, *deadlines):
+        audited.append(record.request_id)
+        worker._stop_requested.set()
+
+    monkeypatch.setattr(load_worker, "audit_request", audit_request)
+    monkeypatch.setattr(load_worker, "_write_line", lambda record: None)
+    ages = {"recent": 0, "old": 0.4 * CONFIG.entry.retention_s}
+    worker._unaudited += (build_stream(name, sent_at=time.time() - age_s) for name, age_s in ages.items())
+    await worker._audit_old_streams()
+    assert audited == ["old"] and len(worker._unaudited) == 1

@@ -16,6 +16,7 @@ from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.tenancy.peer_exchange import PeerExchange
+from stagewire.pipeline.messages import is_private_namespace
 
 MAX_SCOPE_COUNT = 4096  # Beyond it, every scope moves to a new generation.
 CONFIRMATION_TIMEOUT_S = 2.0  # Then a request gets a private namespace.
@@ -49,15 +50,23 @@ class CacheGenerations:
                     return await self._find_namespace(scope)
         return request_id
 
-    async def retire_namespace(self, record: RequestRecord) -> None:
-        """Return once no new request can get the namespace of `record`. Raises `UnavailableError`."""
-        key, group_id = parse_request_id(record.cache_namespace)
+    async def retire_namespace(self, record: RequestRecord) -> str:
+        """Return the namespace that may have the blocks of `record`, once no new request can get it.
+
+        Raises `UnavailableError`.
+        """
+        namespace = record.cache_namespace
+        if record.cache_scope and not record.has_random_id and is_private_namespace(namespace, record.request_id):
+            # An earlier try of its key may have computed the prompt during a write that then failed.
+            namespace = await self._find_namespace(record.cache_scope)
+        key, group_id = parse_request_id(namespace)
         if group_id is not None:  # Otherwise it is private, or from a release whose namespaces no node assigns.
             # The blocks have the retention of the node that accepted the request, which may exceed this node's.
             lifetime_s = record.min_retention_s if record.min_retention_s < math.inf else 0.0
-            await self._log.write_tombstone(record.cache_namespace, lifetime_s)
+            await self._log.write_tombstone(namespace, lifetime_s)
             scope, _, generation = key.rpartition(".")
             self._skip_generation(scope, int(generation))
+        return namespace
 
     async def _find_namespace(self, scope: str) -> str:
         while True:

@@ -321,10 +321,10 @@ class GenerationRoutes:
         return web.json_response({"id": request_id, "object": object_name, "deleted": True})
 
     async def _retire_namespace(self, record: RequestRecord) -> None:
-        await self._cache_generations.retire_namespace(record)
+        namespace = await self._cache_generations.retire_namespace(record)
         self._grammar_cache.erase_grammars(record.principal)
-        if not is_private_namespace(record.cache_namespace, record.request_id):
-            self._context.segment_store.erase_namespace(record.cache_namespace)
+        if not is_private_namespace(namespace, record.request_id):
+            self._context.segment_store.erase_namespace(namespace)
 
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         if request.query.get("stream", "").lower() in ("true", "1"):

@@ -75,7 +75,7 @@ def create_record(
         has_random_id=not is_idempotent,
         has_date=parsed.has_date,
         traceparent=caller.traceparent,
-        has_cache_scope=cache_scope != request_id,
+        cache_scope=cache_scope if cache_scope != request_id else "",
     )
     _check_decodable(record)
     return parsed, record

@@ -39,7 +39,7 @@ class RequestRecord(msgspec.Struct, frozen=True):
     priority: Priority = Priority.DEFAULT
     traceparent: str = ""  # The caller's W3C Trace Context header, if it was valid.
     is_key_best_effort: bool = False  # It is accepted even if an earlier run of its idempotency key cannot be excluded.
-    has_cache_scope: bool = False  # It may share prefixes with other requests, unless its namespace is private.
+    cache_scope: str = ""  # If set, it or an earlier try of its key may have shared prefixes within that scope.
 
     def count_prompt_tokens(self) -> int:
         return len(self.prompt_ids) or self.dropped_prompt_count

@@ -272,7 +272,7 @@ class EntryService:
         """Cancel the request and erase its content. Return once a majority has fsynced the tombstone."""
         stored, record = open_request(request_id, await self._table.read_request(request_id), owner)
         # Only a run with a private namespace can have another run with a shared one, which must be retired too.
-        must_end_all = record.has_cache_scope and is_private_namespace(record.cache_namespace, record.request_id)
+        must_end_all = bool(record.cache_scope) and is_private_namespace(record.cache_namespace, record.request_id)
         await self._end_other_runs(stored, record, self._erase_request, must_end_all=must_end_all)
         await self._erase_request(stored, record)
 

@@ -90,6 +90,7 @@ class LoadWorker:
                             self._tasks.create_task(self._run_closed_loop())
                     for session_index in self._session_indexes:
                         self._tasks.create_task(self._run_agent_session(session_index))
+                    self._tasks.create_task(self._audit_old_streams())
                     await asyncio.to_thread(sys.stdin.buffer.read)
                     self._stop_requested.set()
                     self._stopped_at = time.time()
@@ -191,10 +192,18 @@ class LoadWorker:
             if record.recorded_on is None and not self._stop_requested.is_set():
                 await look_up_request(self._client, record)
 
-    async def _audit_streams(self, remaining_count: int) -> None:
+    async def _audit_old_streams(self) -> None:
+        """Look requests up before they may have expired."""
+        while not self._stop_requested.is_set():
+            max_sent_at = time.time() - self._plan.config.entry.retention_s / 3
+            self._unaudited = deque(sorted(self._unaudited, key=lambda record: record.sent_at))
+            await asyncio.gather(*(self._audit_streams(0, max_sent_at) for _ in range(AUDIT_CONCURRENCY)))
+            await self._sleep_unless_stopped(self._plan.config.entry.retention_s / 24)
+
+    async def _audit_streams(self, remaining_count: int, max_sent_at: float = math.inf) -> None:
         """Look ended requests up once more, as late as possible, to find any that a later fault erased."""
         retry_deadline, outcome_deadline = time.monotonic() + LOOKUP_TIMEOUT_S, time.monotonic() + RESUME_DEADLINE_S
-        while len(self._unaudited) > remaining_count:
+        while len(self._unaudited) > remaining_count and self._unaudited[0].sent_at <= max_sent_at:
             record = self._unaudited.popleft()
             try:
                 if record.request_id and time.time() - record.sent_at < self._plan.config.entry.retention_s / 2:
