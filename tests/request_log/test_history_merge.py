@@ -11,6 +11,7 @@ from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log import groups, view_change, views
 from stagewire.entry.request_log.ids import format_request_id
 from stagewire.entry.request_log.registers import RowState
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.old_formats import load_disk
 from tests.support.request_log import LogCluster, generate_keys
 
@@ -202,6 +203,30 @@ def test_dropped_tombstone_erases_no_request_that_the_lost_history_has_or_never_
         cluster.world.run_for(15)
         wait_until_merged(cluster)
         assert read_statuses(large, shared, unshared, dropped) == ["running", "running", None]
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a history that lost disks may have missed the request")
+def test_delete_survives_a_late_merge_of_a_history_that_has_lost_a_majority_of_its_disks(short_tombstone_lifetime):
+    with LogCluster(retention_s=10) as cluster:
+        request = cluster.start().nodes[0].create_request("key")
+        cluster.world.run_for(1)
+        reboot_nodes(cluster, cluster.nodes)
+        cluster.wait_until_stable()
+        (large, _), small_side = split_history(cluster)
+        small = small_side[0]
+        small.run(small.log.erase_request(small.decide_request(small.read_request(request), lifetime_s=10)))
+        cluster.wait_until(lambda: not any(node.list_row_states(request) for node in small_side), 90)
+        for node in small_side:
+            node.process.kill()
+        cluster.wait_until(lambda: large.get_view(request).epoch > small.get_view(request).epoch, 90)
+        cluster.network.heal()
+        for node in small_side:
+            cluster.restart_node(node)
+        cluster.world.run_for(15)
+        statuses = read_statuses(large, request)
+        with expect_symptom():
+            assert statuses in ([None], ["erased"])
 
 
 def test_store_keeps_its_rows_and_its_drain_waits_until_they_are_imported():

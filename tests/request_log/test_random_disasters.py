@@ -43,12 +43,12 @@ class DisasterHistory:
         node.log.context.views.subscribers.append(self.views.append)
 
     def is_dropped_by_lost_history(self, request, final_view):
-        """Such a history has nothing left to import, which test_history_merge.py shows as a known issue."""
+        """A closed history cannot always tell that from a missed row, which test_history_merge.py shows."""
         created_at_ms = Value(request.nonce, b"").created_at_ms
         return self.erasable_times.get(request.nonce, math.inf) <= self.world.now and any(
             view.group_id == request.group_id
             and view.clock_id != final_view.clock_id
-            and view.watermark_ms >= created_at_ms
+            and view.watermark_ms >= created_at_ms > view.dropped_until_ms
             for view in self.views
         )
 

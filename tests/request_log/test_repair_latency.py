@@ -82,6 +82,19 @@ def test_new_store_is_unhealthy_until_the_last_group_has_added_it():
         assert all(view.get_member(new.log.store_id) for view in new.log.context.views.active_views.values())
 
 
+def test_starved_stores_postpone_a_change_that_survives_no_more_losses():
+    with LogCluster().start(5) as cluster:
+        create_requests(cluster.nodes[0], "key", 8)
+        for node in 2 * cluster.nodes:
+            node.process.run(node.system.membership.report_stall, 3.0)
+        cluster.world.run_for(2)
+        cluster.start_node()
+        cluster.world.run_for(8)
+        assert not cluster.world.get_events("request_log_view_changed")
+        cluster.wait_until_stable(120)
+        assert cluster.world.get_events("request_log_view_changed")
+
+
 def test_read_is_not_repeated_while_the_majority_is_silent(monkeypatch):
     with LogCluster().start() as cluster:
         node, operations = cluster.nodes[0], []

@@ -152,6 +152,8 @@ class ViewChanger:
             return members if is_old else ()
         if excluded and len(members) < MIN_STORE_COUNT:
             return ()
+        if not is_old and self._is_costly_rebalance(view, members):
+            return ()
         is_safer = (len(members) - 1) // 2 > self._groups.count_proven_members(view) - view.majority
         adds_store = any(view.get_member(member.store_id) is None for member in members)
         delay_s = REPLACEMENT_DELAY_S if is_safer or adds_store or len(members) >= len(view.members) else SHRINK_DELAY_S
@@ -169,6 +171,15 @@ class ViewChanger:
             elif not peer.is_writable if peer else not stores.is_replaced(view, member):
                 is_due &= stores.get_failure_duration_s(member.store_id) >= delay_s
         return members if is_due and len(members) >= MIN_STORE_COUNT else ()
+
+    def _is_costly_rebalance(self, view: View, members: tuple[Member, ...]) -> bool:
+        """Return whether `members` would survive no more losses, while stalls would keep the group sealed for long."""
+        peers = [peer for peer in self._list_peers(view.members) if peer.is_writable and not peer.is_draining]
+        return (
+            Counter(peer.site for peer in peers) == Counter(member.site for member in members)
+            and len(peers) == len(view.members)
+            and self._stores.get_stall_allowance_s(peer.node_id for peer in peers) > SEAL_TIMEOUT_S
+        )
 
     def _check_group(self, view: View) -> bool:
         """Return whether it is this node's turn to change `view`."""
