@@ -80,8 +80,5 @@ third node 12.5 s after the heal. Reads until then got 200 or 503, and 24 stream
 
 ## Open
 
-If the losing history has dropped a request's tombstone, and the winner still has the request, it returns. That takes two
-histories that stay apart for over `retention_s` + 1 hour after the request's expiry. 2 of 400 random disasters, with
-tombstones of 20 s, showed it. No bounded merge can always tell a deleted row from a missed one. A partial fix was not tried:
-an installed member of an open view has every accepted request, so it could erase the winner's rows that it lacks and that
-are below its own watermark.
+If the losing history has dropped a request's tombstone, its members [erase the winner's row](bugs/late-merge-revives-request.md).
+A history that has lost a majority of its disks cannot, because it cannot tell a dropped row from a missed one.
