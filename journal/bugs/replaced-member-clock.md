@@ -12,9 +12,8 @@ handed them to the members.
 are later than that view's time. The members have those requests. It would not suffice that members ignore such tombstones: the
 store may become a member again, and would answer from its own.
 
-**Open.** If the group was closed already, and closes again before the store meets a member, no view proves the descent. The store
-then imports its rows, and an expiry wins. Letting the winner's clock decide would serve an answer again after a real fork had
-answered 404 for it, so that was not done. A proof needs each closing's parent in the view. The case has an `xfail`.
+A group that closes again before the store meets a member needed [another fix](closed-again-expires-answers.md). Letting the winner's
+clock decide would serve an answer again after a real fork had answered 404 for it.
 
 **Test.** `test_clock_of_a_replaced_member_expires_no_answer_while_the_members_are_off`.
 

@@ -7,6 +7,6 @@ answers were erased early.
 
 **Fix.** It also runs on a store that was no member of the previous view.
 
-**Test.** Only the tester's script on real processes; the suite has none for two nodes.
+**Test.** `test_clock_of_a_replaced_member_expires_no_answer_through_a_member_that_was_replaced_earlier`.
 
 **Cost.** One index query on each non-member for each view.
