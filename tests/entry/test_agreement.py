@@ -1,6 +1,6 @@
 """A status that an entry node reports stays true, and one node counts the request."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -281,13 +281,14 @@ def test_idempotent_request_whose_acknowledgements_were_late_does_not_run():
             assert not cluster.world.get_events("request_finished", status="completed")
 
 
-def test_idempotent_request_whose_fsyncs_are_slow_does_not_run():
+@pytest.mark.parametrize(("fsync_latency_s", "is_accepted"), [(3, True), (6, False), (12, False)])
+def test_idempotent_request_whose_fsyncs_are_slow_runs_only_if_it_is_accepted(fsync_latency_s, is_accepted):
     with EntryCluster().start() as cluster:
         for entry in cluster.entries[1:]:
-            entry.disk.fsync_latency_s = 3
-        with pytest.raises(UnavailableError):
+            entry.disk.fsync_latency_s = fsync_latency_s
+        with nullcontext() if is_accepted else pytest.raises(UnavailableError):
             cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
         for entry in cluster.entries:
             entry.disk.fsync_latency_s = 0.002
         cluster.world.run_for(30)
-        assert not cluster.world.get_events("request_finished", status="completed")
+        assert len(cluster.world.get_events("request_finished", status="completed")) == is_accepted
