@@ -8,22 +8,13 @@ from stagewire.entry.request_log import tables
 from stagewire.entry.request_log.maintenance import MAINTENANCE_INTERVAL_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.storage_checks import count_durable_copies
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = [pytest.mark.extended, pytest.mark.simulations]
 
 RETENTION_S = 10
 
 
-@pytest.mark.parametrize(
-    "has_exception",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=KnownBugError, reason="supervision restarts no task")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_exception", [False, True])
 def test_healthy_node_erases_expired_requests(monkeypatch, has_exception):
     def raise_error(*arguments, **options):
         raise RuntimeError("injected")
@@ -42,5 +33,4 @@ def test_healthy_node_erases_expired_requests(monkeypatch, has_exception):
             for entry in cluster.entries
             if not entry.node.system.failure.done() and entry.process.run(entry.node.check_health) is None
         ]
-        with expect_symptom():
-            assert not count_durable_copies(entry.disk for entry in healthy_entries)
+        assert not count_durable_copies(entry.disk for entry in healthy_entries)

@@ -86,8 +86,15 @@ class Actor:
         system = self.system
         return PeriodicTimer(self.__cell.supervisor, interval_s, callback, lambda: is_deferrable * system.timer_delay_s)
 
-    def spawn_task(self, coroutine: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
-        return self.__cell.supervisor.spawn_task(coroutine)
+    def spawn_task(
+        self, coroutine: Coroutine[Any, Any, T], clean_up: Callable[[Exception], object] | None = None
+    ) -> "asyncio.Task[T]":
+        """If the task raises, `clean_up(error)` restores the state that would keep its work from being repeated."""
+        return self.__cell.supervisor.spawn_task(coroutine, clean_up)
+
+    def spawn_critical_task(self, coroutine: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
+        """Spawn a task that nothing would start again, such as a permanent loop. Its exception fails the node."""
+        return self.__cell.supervisor.spawn_critical_task(coroutine)
 
     def stop(self) -> None:
         """Unregister the actor, and cancel its timers and tasks."""

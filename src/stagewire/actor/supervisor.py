@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any, TypeVar
 
 from stagewire.transport.event_log import list_error_locations
@@ -15,7 +16,7 @@ T = TypeVar("T")
 
 
 class ActorFailureError(Exception):
-    """An actor failed repeatedly, or could not reset its state. The node should exit."""
+    """An actor failed repeatedly, lost a critical task, or could not reset its state. The node should exit."""
 
 
 class Supervisor:
@@ -32,7 +33,7 @@ class Supervisor:
         self._reset_state = reset_state
         self._failure = failure
         self._failure_times: deque[float] = deque(maxlen=MAX_FAILURE_COUNT)
-        self._tasks: dict[asyncio.Task[Any], None] = {}
+        self._tasks: dict[asyncio.Task[Any], Callable[[Exception], object] | None] = {}
 
     def run_callback(self, callback: Callable[..., object], *arguments: Any) -> None:
         if self.is_stopped:
@@ -45,13 +46,18 @@ class Supervisor:
     def call_later(self, delay_s: float, callback: Callable[..., object], *arguments: Any) -> Timer:
         return self._environment.clock.call_later(delay_s, self.run_callback, callback, *arguments)
 
-    def spawn_task(self, coroutine: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
+    def spawn_task(
+        self, coroutine: Coroutine[Any, Any, T], clean_up: Callable[[Exception], object] | None = None
+    ) -> "asyncio.Task[T]":
         task = self._failure.get_loop().create_task(coroutine)
-        self._tasks[task] = None
+        self._tasks[task] = clean_up
         task.add_done_callback(self._handle_task_exit)
         if self.is_stopped:
             task.cancel()
         return task
+
+    def spawn_critical_task(self, coroutine: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
+        return self.spawn_task(coroutine, partial(self._escalate_failure, "failed in a critical task"))
 
     def handle_error(self, error: Exception) -> None:
         self._log_error(error)
@@ -73,8 +79,10 @@ class Supervisor:
             task.cancel()
 
     def _handle_task_exit(self, task: "asyncio.Task[Any]") -> None:
-        del self._tasks[task]
+        clean_up = self._tasks.pop(task)
         if not task.cancelled() and isinstance(error := task.exception(), Exception):
+            if clean_up is not None:
+                self.run_callback(clean_up, error)
             self.handle_error(error)
 
     def _log_error(self, error: Exception) -> None:

@@ -68,7 +68,7 @@ class EntryService:
         await self.log.start()
         self.actor.start()
         self._key_search.trace_reader.started.set()
-        self.actor.spawn_task(self._erase_duplicates())
+        self.actor.spawn_critical_task(self._erase_duplicates())
 
     def subscribe_finished(self, callback: Callable[[FinishedRequest], None]) -> None:
         """`callback` runs on one entry node for each decided request."""

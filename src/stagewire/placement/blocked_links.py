@@ -65,7 +65,7 @@ class BlockedLinkMonitor:
             if is_due and members not in self._tested_pipelines and len(self._tested_pipelines) < max_test_count:
                 outage.tested_at = now
                 self._tested_pipelines.add(members)
-                self._actor.spawn_task(self._test_pipeline(members, outage))
+                self._actor.spawn_task(self._test_pipeline(members, outage), lambda _: self._tested_pipelines.clear())
 
     def _are_active(self, node_ids: Iterable[NodeId | None]) -> bool:
         """Return False if a node is suspected, starved of CPU, failed or leaving, which explains an outage."""
@@ -88,7 +88,7 @@ class BlockedLinkMonitor:
             failed_ids = {members[0]} if failed_links else failed_ids
         head_check.cancel()
         are_ends_alive = await self._ping_members(_count_ends(failed_links).keys() & members)
-        self._tested_pipelines.remove(members)
+        self._tested_pipelines.discard(members)
         if self._outages.get(members) is not outage or not are_ends_alive or not self._are_active(members):
             return
         if not failed_links and outage.reported_link and self._is_report_overdue(outage):

@@ -95,7 +95,7 @@ class Claimant(Actor):
         self._registry.subscribe(self._handle_name_change)
         self._membership.subscribe(self._handle_member_change)
         self._stage.subscribe_failure(self._publish_failure)
-        self.spawn_task(self._maintain_claim())
+        self.spawn_critical_task(self._maintain_claim())
 
     async def complete_succession(self, report_delay: Callable[[str], None]) -> None:
         """Before `begin_drain`, take the name whose holder has begun to leave on this spare's confirmation."""
@@ -287,7 +287,7 @@ class Claimant(Actor):
         elif advertisement.failure and self._peers.list_loaded_successors(name):
             self._withdraw_claim("failed")
         elif advertisement.unavailable_reason != "draining" and self._should_release(name):
-            self._release_task = self._release_task or self.spawn_task(self._release_streams_and_name())
+            self._release_task = self._release_task or self.spawn_critical_task(self._release_streams_and_name())
         else:
             self._cancel_release()
 

@@ -6,6 +6,7 @@ import statistics
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.membership.records import MemberRecord
@@ -74,7 +75,7 @@ class LinkSurvey(Actor):
                 if is_retry or len(skipped_hosts) <= MAX_GROUP_COUNT * new_count:
                     skipped_hosts, site.retry_at = set(), math.inf
                 site.is_surveying = True
-                self.spawn_task(self._survey_site(name, site, skipped_hosts))
+                self.spawn_task(self._survey_site(name, site, skipped_hosts), partial(self._abort_survey, site))
         self._inform_planners()
 
     def pause(self) -> None:
@@ -89,12 +90,19 @@ class LinkSurvey(Actor):
                 site.retry_at = self._environment.clock.now() + RETRY_INTERVAL_S
             self._publish_groups(message.site, message.groups)
 
+    def _abort_survey(self, site: _Site, error: Exception) -> None:
+        site.is_surveying, site.retry_at = False, self._environment.clock.now() + RETRY_INTERVAL_S
+
     async def _survey_site(self, name: str, site: _Site, skipped_hosts: set[str]) -> None:
         classifier, busy_hosts = LinkClassifier(site.groups, site.rates), set[str]()
 
         async def record_probe(link: Link) -> None:
-            classifier.probes.append((*link, await self._measure_rate(site, link)))
-            busy_hosts.difference_update(link)
+            rate = None
+            try:
+                rate = await self._measure_rate(site, link)
+            finally:
+                classifier.probes.append((*link, rate))
+                busy_hosts.difference_update(link)
 
         while True:
             node_counts = {host: len(ids) for host, ids in site.node_ids.items() if host not in skipped_hosts}

@@ -94,7 +94,7 @@ class Planner(Actor):
         publish_advertisement(system.membership, self._advertisement)
 
     def start(self) -> None:
-        self.spawn_task(self._start_after_sync())
+        self.spawn_critical_task(self._start_after_sync())
 
     def get_statistics(self) -> dict[str, float]:
         return {

@@ -109,7 +109,7 @@ class Batcher(Generic[Peer, Item, Reply]):
 
     async def _send_batch(self, peer: Peer, batch: _Batch[Item, Reply]) -> None:
         """A store may answer only the first items, to bound the size of its reply. The others are sent again."""
-        index = 0
+        index, is_cancelled = 0, False
         try:
             while index < len(batch.items) and (replies := await self._send_items(peer, batch.items[index:])):
                 for reply in replies:
@@ -117,9 +117,12 @@ class Batcher(Generic[Peer, Item, Reply]):
                     batch.callbacks[index - 1](reply)
         except CallError:
             pass
+        except (asyncio.CancelledError, GeneratorExit):
+            is_cancelled = True
+            raise
         finally:
             self._in_flight_count -= 1
             if self._batches and not self._in_flight_count:
                 self._flush_batches()
-        for callback in batch.callbacks[index:]:
-            callback(None)
+            for callback in batch.callbacks[index:] if not is_cancelled else ():
+                callback(None)

@@ -273,7 +273,7 @@ class StoreDirectory:
         elif new.is_live:
             peer = self.peers[new.node_id] = Peer(new.node_id, new.address, new.site)
             peer.discovered_at = self._clock.now()
-            self._actor.spawn_task(self._follow_peer(peer))
+            self._actor.spawn_critical_task(self._follow_peer(peer))
 
     async def _follow_peer(self, peer: Peer) -> None:
         """Runs until the peer is both silent and dead, so a false death interrupts nothing."""

@@ -52,7 +52,7 @@ class Maintenance:
             self._pull_rows(),
             self._hand_over_rows(),
         ):
-            self._context.actor.spawn_task(coroutine)
+            self._context.actor.spawn_critical_task(coroutine)
 
     async def list_groups_with_rows(self, states: Iterable[RowState] = RowState) -> set[str]:
         try:

@@ -134,9 +134,9 @@ class RequestLog:
         self._actor.absent_stores.start()
         self._actor.started.set()
         self._maintenance.start()
-        self._actor.spawn_task(self._segment_importer.import_segments())
-        self._actor.spawn_task(self._file_cleaner.monitor_files())
-        self._actor.spawn_task(self._actor.view_changer.monitor_groups())
+        self._actor.spawn_critical_task(self._segment_importer.import_segments())
+        self._actor.spawn_critical_task(self._file_cleaner.monitor_files())
+        self._actor.spawn_critical_task(self._actor.view_changer.monitor_groups())
 
     def subscribe(self, callback: Callable[[RowChange], None]) -> None:
         """Call `callback` for each change of this store's rows after `start`."""

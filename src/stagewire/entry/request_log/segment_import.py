@@ -56,7 +56,7 @@ class SegmentImporter:
                 has_rows = state.old_segments or self._pending_imports.has_local_rows(group_id)
                 if has_rows and group_id not in self._running_groups:
                     self._running_groups.add(group_id)
-                    self._context.actor.spawn_task(self._import_group(group_id))
+                    self._context.actor.spawn_critical_task(self._import_group(group_id))
             await wait_for_event(self._context.clock, self._check_requested, CHECK_INTERVAL_S)
 
     def _handle_view(self, view: View) -> None:

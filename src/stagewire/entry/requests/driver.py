@@ -395,7 +395,9 @@ class Driver:
         if self.proposal is not None and self.phase is Phase.UNCONFIRMED and not self._is_awaiting_read:
             self._end_provisionally(self.proposal)
         elif self.proposal is not None and self.phase is Phase.RECORDED:
-            self._context.actor.spawn_task(self._decide_proposal(self.proposal, delay_s))
+            self._context.actor.spawn_task(
+                self._decide_proposal(self.proposal, delay_s), lambda _: self.release_request()
+            )
 
     async def _decide_proposal(self, proposal: Outcome, delay_s: float) -> None:
         if delay_s:

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
@@ -84,7 +85,7 @@ class RequestActor(Actor):
             self.follower_table.restore_follower(request_id, saved.get(request_id))
         self.log.subscribe(self._handle_row_change)
         self.call_every(TICK_INTERVAL_S, self._handle_tick, is_deferrable=True)
-        self.spawn_task(self._save_periodically())
+        self.spawn_critical_task(self._save_periodically())
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
         match message:
@@ -226,7 +227,7 @@ class RequestActor(Actor):
                 continue
             if self.log.can_read_request(follower.request_id):  # On a partition's smaller side, most reads would fail.
                 follower.check_at = math.inf
-                self.spawn_task(self._check_follower(follower))
+                self.spawn_task(self._check_follower(follower), partial(self._schedule_check, follower))
             elif lacks_row and self.follower_table.is_obsolete(follower):
                 del self._followers[follower.request_id]
 
@@ -252,6 +253,9 @@ class RequestActor(Actor):
             is_needed = is_needed and not self.follower_table.is_obsolete(follower)
         if not is_needed and self._followers.get(request_id) is follower:
             del self._followers[request_id]
+        self._schedule_check(follower)
+
+    def _schedule_check(self, follower: Follower, error: Exception | None = None) -> None:
         follower.check_at = self.context.get_running_time() + RANK_DELAY_S
 
     async def _recover_request(

@@ -98,7 +98,7 @@ class StageHealth:
 
     def _start_check(self) -> None:
         self._cancel_check()
-        self._check_task = self._context.actor.spawn_task(self._check_model())
+        self._check_task = self._context.actor.spawn_critical_task(self._check_model())
 
     def _cancel_check(self) -> None:
         for task in (self._check_task, self._measurement_task):

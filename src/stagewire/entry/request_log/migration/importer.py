@@ -61,7 +61,7 @@ class Importer:
         self._roster.handle_change = self._handle_roster_change
         self._update_own_state()
         if self._has_rows:
-            self._context.actor.spawn_task(self._import_local_rows())
+            self._context.actor.spawn_critical_task(self._import_local_rows())
 
     def get_group_id(self, key: str) -> str | None:
         """Return the group that imports the old request with the id `key`."""
@@ -248,7 +248,7 @@ class Importer:
     def _start_saving(self) -> None:
         if not self._is_saving:
             self._is_saving = True
-            self._context.actor.spawn_task(self._save_roster())
+            self._context.actor.spawn_critical_task(self._save_roster())
 
     async def _save_roster(self) -> None:
         saved_state = None
@@ -262,7 +262,7 @@ class Importer:
 
     async def _import_local_rows(self) -> None:
         store, clock = self._store, self._context.clock
-        expiry_task = self._context.actor.spawn_task(self._erase_expired_rows())
+        expiry_task = self._context.actor.spawn_critical_task(self._erase_expired_rows())
         await self._wait_for_groups()
         is_first_pass = True
         while store.has_old_data:
