@@ -1,9 +1,5 @@
-import asyncio
-import threading
-
 import pytest
 
-from stagewire.api import api_keys as api_keys_module
 from stagewire.api.api_keys import ApiKey, KeyPolicy, generate_api_key, load_api_keys, load_client_key
 from stagewire.errors import UsageError
 
@@ -130,10 +126,3 @@ def test_client_key_that_is_not_one_key_is_refused_without_being_quoted(text):
     with pytest.raises(UsageError, match="exactly one key") as raised:
         load_client_key({"STAGEWIRE_API_KEY": text})
     assert FIRST not in str(raised.value)
-
-
-async def test_the_event_loop_runs_during_a_reload(monkeypatch):
-    has_loop_run = threading.Event()
-    monkeypatch.setattr(api_keys_module, "load_api_keys", lambda: [has_loop_run.wait(10)])
-    asyncio.get_running_loop().call_soon(has_loop_run.set)
-    assert await api_keys_module.reload_api_keys() == [True]

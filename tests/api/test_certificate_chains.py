@@ -67,5 +67,5 @@ def test_problem_of_a_chain_lasts_until_a_valid_one_is_loaded(tmp_path, chain, s
         problems = [(problem.severity, problem.is_outage, text in problem.message) for problem in list_problems()]
         assert problems == ([(severity, severity == "critical", True)] if severity else [])
         write_chain(path, [LEAF, ISSUER])
-        certificate.load_files()
+        certificate.set_content(certificate.read_files())
         assert list_problems() == []

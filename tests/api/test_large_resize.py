@@ -6,14 +6,12 @@ import pytest
 
 from tests.api.test_cluster_size import declare_size
 from tests.api.test_cluster_view import ObservedCluster, start_cluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = [pytest.mark.extended, pytest.mark.simulations]
 
 PIPELINE_COUNT = 100_000
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the view builds one list item for each missing stage")
 def test_memory_of_the_view_does_not_grow_with_the_missing_pipelines():
     with ObservedCluster() as cluster:
         start_cluster(cluster, 1)
@@ -25,5 +23,6 @@ def test_memory_of_the_view_does_not_grow_with_the_missing_pipelines():
         finally:
             tracemalloc.stop()
         assert view.totals.expected_pipelines == PIPELINE_COUNT
-        with expect_symptom():
-            assert peak_bytes < 4 * PIPELINE_COUNT
+        assert peak_bytes < 4 * PIPELINE_COUNT
+        node_count = (PIPELINE_COUNT - 1) * cluster.config.model.stage_count
+        assert any(problem.remedy.startswith(f"Start {node_count} stage nodes") for problem in view.problems)

@@ -8,13 +8,11 @@ from contextlib import closing
 import pytest
 
 from stagewire.transport.keys import generate_cluster_key
-from tests.cli.test_nodes import allocate_address, arguments, run_node  # noqa: F401
-from tests.support.known_bugs import KnownBugError, expect_symptom
+from tests.cli.test_nodes import allocate_address, arguments, read_event, run_node  # noqa: F401
 
 pytestmark = pytest.mark.extended
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="SIGHUP reads the cluster key file on the event loop")
 def test_node_answers_while_its_key_file_blocks(arguments, tmp_path):  # noqa: F811
     key_path = tmp_path / "cluster.key"
     key_path.write_text(cluster_key := generate_cluster_key())
@@ -26,5 +24,27 @@ def test_node_answers_while_its_key_file_blocks(arguments, tmp_path):  # noqa: F
         with key_path.open("w") as pipe, closing(connection):  # The node's read blocks until the pipe closes.
             pipe.write(cluster_key)
             connection.request("GET", "/live")
-            with expect_symptom(TimeoutError):
-                assert connection.getresponse().status == 200
+            assert connection.getresponse().status == 200
+
+
+def test_blocked_file_delays_neither_another_secret_nor_a_later_reload(arguments, tmp_path):  # noqa: F811
+    key_path, api_keys_path = tmp_path / "cluster.key", tmp_path / "api.keys"
+    key_path.write_text(cluster_key := generate_cluster_key())
+    api_keys_path.write_text("first-key-of-sufficient-length")
+    variables = {"STAGEWIRE_CLUSTER_KEY_FILE": str(key_path), "STAGEWIRE_API_KEYS_FILE": str(api_keys_path)}
+    with run_node(*arguments["entry"], **variables) as (process, _):
+        for path in (key_path, api_keys_path):
+            path.unlink()
+            os.mkfifo(path)
+        process.send_signal(signal.SIGHUP)
+        assert "not read within" in read_event(process, "cluster_keys_reload_failed")["detail"]
+        assert "not read within" in read_event(process, "api_keys_reload_failed")["detail"]
+        key_path.write_text(cluster_key)
+        read_event(process, "cluster_keys_reloaded")  # A late read still applies.
+        for path, text in ((key_path, cluster_key), (api_keys_path, "second-key-of-sufficient-length")):
+            path.unlink()
+            path.write_text(text)
+        process.send_signal(signal.SIGHUP)
+        assert read_event(process, "api_keys_reloaded")["key_count"] == 1
+        process.send_signal(signal.SIGTERM)
+        assert process.wait(30) == 0

@@ -9,14 +9,12 @@ import pytest
 
 from stagewire.entry.request_log import backup
 from stagewire.entry.request_log.disk import open_disk
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = pytest.mark.extended
 
 MAX_WAIT_S = 3600
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the request for a copy has no timeout")
 async def test_backup_of_a_frozen_node_fails(tmp_path, monkeypatch):
     loop, data_directory = asyncio.get_running_loop(), tmp_path / "data"
     disk = open_disk(data_directory)
@@ -39,5 +37,18 @@ async def test_backup_of_a_frozen_node_fails(tmp_path, monkeypatch):
     finally:
         socket_path.unlink(missing_ok=True)
         await disk.close()
-    with expect_symptom(match="CancelledError"):
-        assert isinstance(result, backup.BackupError), repr(result)
+    assert isinstance(result, backup.BackupError), repr(result)
+
+
+async def test_slow_copy_that_keeps_writing_has_no_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(backup, "PROGRESS_INTERVAL_S", 0.01)
+    monkeypatch.setattr(backup, "PROGRESS_TIMEOUT_S", 0.05)
+
+    async def write_slowly():
+        for size in range(30):
+            target_path.write_bytes(bytes(size))
+            await asyncio.sleep(0.01)
+
+    target_path = tmp_path / "copy"
+    await backup._wait_for_copy(asyncio.create_task(write_slowly()), target_path)
+    assert target_path.stat().st_size == 29

@@ -1,9 +1,10 @@
+import contextlib
 import itertools
 
 import pytest
 
 from stagewire.errors import UsageError
-from stagewire.transport.environment import reload_cluster_keys
+from stagewire.transport.environment import set_cluster_keys
 from stagewire.transport.interface import CloseReason
 from stagewire.transport.keys import generate_cluster_key, load_cluster_keys, parse_cluster_keys
 from tests.support.transport import wait_until
@@ -65,15 +66,15 @@ async def assert_reachable(sender, recipient):
     await wait_until(lambda: (sender.node_id, sender.address, message) in recipient.datagrams)
 
 
-async def test_nodes_stay_reachable_at_every_step_of_a_rotation(start_node, events, tmp_path):
+async def test_nodes_stay_reachable_at_every_step_of_a_rotation(start_node, tmp_path):
     *nodes, stale_node = [await start_node(keys=parse_cluster_keys(OLD_KEY)) for _ in range(3)]
     path = tmp_path / "key"
     for content, node in itertools.product([f"{OLD_KEY},{NEW_KEY}", "typo", f"{NEW_KEY},{OLD_KEY}", NEW_KEY], nodes):
         path.write_text(content)
-        reload_cluster_keys(node.environment, {"STAGEWIRE_CLUSTER_KEY_FILE": str(path)})
+        with pytest.raises(UsageError) if content == "typo" else contextlib.nullcontext():
+            set_cluster_keys(node.environment, load_cluster_keys({"STAGEWIRE_CLUSTER_KEY_FILE": str(path)}))
         for sender, recipient in itertools.permutations(nodes):
             await assert_reachable(sender, recipient)
-    assert len(events.find_events("cluster_keys_reload_failed")) == 2
     assert not any(node.handler.close_reasons for node in nodes)
     assert await stale_node.dial_address(nodes[0].address)[1].wait_for_close() == CloseReason.PROTOCOL_ERROR
 

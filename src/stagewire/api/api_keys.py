@@ -3,7 +3,6 @@
 No error message quotes a line, a value or a long name, because it may be a key.
 """
 
-import asyncio
 import os
 import re
 import secrets
@@ -69,11 +68,6 @@ def load_api_keys(environ: Mapping[str, str] = os.environ) -> list[ApiKey]:
     if not api_keys:
         raise UsageError(f"{source} contains no key")
     return api_keys
-
-
-async def reload_api_keys() -> list[ApiKey]:
-    """Run `load_api_keys` in a thread, because a file of 12,000 keys takes 0.3 s of CPU time."""
-    return await asyncio.to_thread(load_api_keys)
 
 
 def load_client_key(environ: Mapping[str, str] = os.environ) -> str | None:

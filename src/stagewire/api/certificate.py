@@ -9,15 +9,17 @@ from stagewire.api.health import AUTHORITY_EXPIRY_TAG, CERTIFICATE_EXPIRY_TAG, C
 from stagewire.errors import UsageError
 from stagewire.membership import Membership
 
+CertificateContent = tuple[ssl.SSLContext, list[list[x509.Certificate]]]
+
 
 class ServerCertificate:
     def __init__(self, certificate_path: Path, key_path: Path) -> None:
         self._certificate_path = certificate_path
         self._key_path = key_path
-        self.load_files()
+        self.set_content(self.read_files())
 
-    def load_files(self) -> None:
-        """Serve the files' current content on new connections. `UsageError` leaves `ssl_context` unchanged."""
+    def read_files(self) -> CertificateContent:
+        """Raises `UsageError`."""
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         try:
             context.load_cert_chain(self._certificate_path, self._key_path, password="")  # None would prompt.
@@ -28,8 +30,11 @@ class ServerCertificate:
                 reason = str(error.strerror)
             paths = f"--tls-cert {self._certificate_path} and --tls-key {self._key_path}"
             raise UsageError(f"cannot load {paths}: {reason}") from error
-        self.ssl_context = context
-        self._levels = _list_path_levels(chain)
+        return context, _list_path_levels(chain)
+
+    def set_content(self, content: CertificateContent) -> None:
+        """Serve a result of `read_files` on new connections."""
+        self.ssl_context, self._levels = content
 
     def publish_validity(self, membership: Membership) -> None:
         """Clients need the leaf, and the intermediate that signed it. They may have their own copies of the others."""

@@ -6,15 +6,16 @@ import ipaddress
 import sys
 from pathlib import Path
 
-from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys, reload_api_keys
+from stagewire.api.api_keys import API_KEYS_VARIABLE, ApiKey, load_api_keys
 from stagewire.api.authentication import Authenticator
-from stagewire.api.certificate import ServerCertificate
+from stagewire.api.certificate import CertificateContent, ServerCertificate
 from stagewire.api.context import ApiContext
 from stagewire.api.health import URL_TAG, publish_tag
 from stagewire.api.server import check_http_address, serve_api
 from stagewire.api.sockets import open_listening_socket
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
 from stagewire.cli.node_options import add_address_option, create_node_parser, parse_node_options
+from stagewire.cli.secret_reload import Secret
 from stagewire.config import load_config
 from stagewire.entry.request_log.backup import serve_backups
 from stagewire.entry.request_log.disk import open_disk
@@ -68,7 +69,7 @@ def run_entry(arguments: list[str]) -> None:
             handle_damage = node.service.log.context.store.request_damage_check
             await cleanup.enter_async_context(serve_backups(disk, options.data_dir, handle_damage))
             node.remember_seeds(options.data_dir)
-            await start_node(node, options.metrics, cleanup, lambda: _reload_secrets(node, authenticator, certificate))
+            await start_node(node, options.metrics, cleanup, _list_secrets(node, authenticator, certificate))
             context = _create_api_context(node, authenticator, options.config, options.data_dir)
             listener = await cleanup.enter_async_context(serve_api(context, options.http, certificate=certificate))
             node.entry_drain.count_unsent_responses = listener.count_unsent_responses
@@ -123,25 +124,17 @@ def _load_certificate(certificate_path: Path | None, key_path: Path | None) -> S
     return ServerCertificate(certificate_path, key_path)
 
 
-async def _reload_secrets(
-    node: EntryNode, authenticator: Authenticator, certificate: ServerCertificate | None
-) -> list[str]:
-    """Read the API keys and the certificate again, and return the names of those whose file is invalid."""
-    log, failed_secrets = node.environment.log, []
-    if authenticator.is_key_required:
-        try:
-            api_keys = await reload_api_keys()
-            authenticator.set_keys(api_keys)
-            log.write_event("api_keys_reloaded", key_count=len(api_keys))
-        except UsageError as error:
-            log.write_event("api_keys_reload_failed", detail=str(error))
-            failed_secrets.append("api_keys")
+def _list_secrets(node: EntryNode, authenticator: Authenticator, certificate: ServerCertificate | None) -> list[Secret]:
+    def apply_api_keys(api_keys: list[ApiKey]) -> dict[str, int]:
+        authenticator.set_keys(api_keys)
+        return {"key_count": len(api_keys)}
+
+    secrets = [Secret("api_keys", load_api_keys, apply_api_keys)] if authenticator.is_key_required else []
     if certificate is not None:
-        try:
-            certificate.load_files()
+
+        def apply_certificate(content: CertificateContent) -> None:
+            certificate.set_content(content)
             certificate.publish_validity(node.membership)
-            log.write_event("tls_certificate_reloaded")
-        except UsageError as error:
-            log.write_event("tls_certificate_reload_failed", detail=str(error))
-            failed_secrets.append("tls_certificate")
-    return failed_secrets
+
+        secrets.append(Secret("tls_certificate", certificate.read_files, apply_certificate))
+    return secrets

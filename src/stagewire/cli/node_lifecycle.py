@@ -6,14 +6,15 @@ import gc
 import os
 import signal
 import threading
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Coroutine, Sequence
 from typing import Any
 
-from stagewire.api.health import FAILED_RELOADS_TAG, publish_tag
+from stagewire.cli.secret_reload import Secret, SecretReloader
 from stagewire.errors import UsageError
 from stagewire.node.base import Node
 from stagewire.node.commit_follower import CommitRestartError, follow_cluster_commit
-from stagewire.transport.environment import log_unhandled_exceptions, reload_cluster_keys, run_event_loop
+from stagewire.transport.environment import log_unhandled_exceptions, run_event_loop, set_cluster_keys
+from stagewire.transport.keys import ClusterKeys, load_cluster_keys
 
 DRAIN_TIMEOUT_S = 23.5
 EXIT_TIMEOUT_S = 24.7  # From the start of the drain.
@@ -38,30 +39,29 @@ async def start_node(
     node: Node,
     metrics_address: str | None,
     cleanup: contextlib.AsyncExitStack,
-    reload_secrets: Callable[[], Awaitable[list[str]]] | None = None,
+    secrets: Sequence[Secret] = (),
 ) -> None:
     """Install the signal handlers, serve the metrics and join the cluster.
 
-    SIGHUP calls `reload_secrets`, which returns the names of the secrets that it could not reload.
+    SIGHUP reloads the cluster keys and `secrets`.
     """
-    loop, reload_requested = asyncio.get_running_loop(), asyncio.Event()
+
+    def apply_cluster_keys(keys: ClusterKeys) -> dict[str, int]:
+        set_cluster_keys(node.environment, keys)
+        return {"key_count": len(keys.accepted_keys)}
 
     def handle_interrupt() -> None:
         node.control.drain_requested.set()
         signal.signal(signal.SIGINT, signal.SIG_DFL)  # A second Ctrl-C ends the process at once.
 
-    async def serve_reloads() -> None:
-        """A signal during a reload causes one more, so the newest files apply."""
-        while await reload_requested.wait():
-            reload_requested.clear()
-            failed_secrets = [] if reload_cluster_keys(node.environment) else ["cluster_keys"]
-            failed_secrets += await reload_secrets() if reload_secrets else []
-            publish_tag(node.membership, FAILED_RELOADS_TAG, " ".join(failed_secrets))
-
-    cleanup.callback(asyncio.create_task(serve_reloads()).cancel)
+    loop = asyncio.get_running_loop()
+    reloader = SecretReloader(
+        node.membership, [Secret("cluster_keys", load_cluster_keys, apply_cluster_keys), *secrets]
+    )
+    cleanup.callback(node.supervisor.spawn_critical_task(reloader.serve_reloads()).cancel)
     loop.add_signal_handler(signal.SIGINT, handle_interrupt)
     loop.add_signal_handler(signal.SIGTERM, node.control.drain_requested.set)
-    loop.add_signal_handler(signal.SIGHUP, reload_requested.set)
+    loop.add_signal_handler(signal.SIGHUP, reloader.reload_requested.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # Delivers one that arrived since `main` blocked it.
     cleanup.callback(signal.signal, signal.SIGHUP, signal.SIG_IGN)
     log_unhandled_exceptions(node.environment)
@@ -80,10 +80,10 @@ async def serve_until_stopped(node: Node, **started_fields: object) -> int:
         "node_started", address=record.address, role=record.role, fingerprint=node.backend.fingerprint, **started_fields
     )
     failure.add_done_callback(lambda _: node.control.drain_requested.set())
-    follower = asyncio.create_task(follow_cluster_commit(node))
+    follower = node.supervisor.spawn_critical_task(follow_cluster_commit(node))
     await node.control.drain_requested.wait()
     _schedule_forced_exit(EXIT_TIMEOUT_S, 1)
-    if not follower.cancel() and (restart := follower.result()):
+    if not follower.cancel() and not follower.exception() and (restart := follower.result()):
         node.control.drain_requested.clear()  # A signal during the stop sets it again, which cancels the restart.
         with contextlib.suppress(TimeoutError):  # A node with two models may have streams of the other one.
             await asyncio.wait_for(

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from stagewire import VERSION_TAG, __version__
 from stagewire.actor import ActorSystem
+from stagewire.actor.supervisor import Supervisor
 from stagewire.api.health import build_health_body
 from stagewire.config import Config
 from stagewire.membership import Membership, MembershipSettings
@@ -38,6 +39,7 @@ class Node(abc.ABC):
         tags = {VERSION_TAG: __version__}
         self.membership = Membership(environment, role=role, seeds=seeds, site=site, tags=tags, settings=settings)
         self.system = ActorSystem(self.membership)
+        self.supervisor = Supervisor(environment, "node", lambda error: None, self.system.failure)  # It never stops.
         self.registry = Registry(self.membership)
         self.control = ControlServer(self.membership, self.registry, self.prepare_drain)
         self.join_monitor = JoinMonitor(self.membership)

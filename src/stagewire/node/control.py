@@ -190,7 +190,14 @@ class ControlServer:
         self._forwarded_connections[connection] = forwarded_connection
 
     async def _request_drain(self) -> None:
-        await self._prepare_drain(self._report_delay)
+        try:
+            await self._prepare_drain(self._report_delay)
+        except Exception:  # The commands fail at once, and the next one starts again.
+            self._drain_task = None
+            for connection in self._drain_waiters:
+                connection.close()
+            self._drain_waiters.clear()
+            raise
         self.drain_requested.set()
 
     def _report_delay(self, reason: str) -> None:

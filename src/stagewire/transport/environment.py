@@ -1,16 +1,14 @@
 """Assembles the `Environment` of a real process."""
 
 import asyncio
-import os
 import secrets
-from collections.abc import AsyncIterator, Coroutine, Mapping
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 from random import Random
 from typing import Any, TypeVar
 
 import uvloop
 
-from stagewire.errors import UsageError
 from stagewire.transport.allocator import configure_allocator
 from stagewire.transport.clock import SystemClock
 from stagewire.transport.event_log import RateLimitedLog, StderrEventLog, list_error_locations
@@ -73,17 +71,10 @@ def get_cluster_keys(environment: Environment) -> ClusterKeys:
     return environment.network.keys
 
 
-def reload_cluster_keys(environment: Environment, environ: Mapping[str, str] = os.environ) -> bool:
-    """Read the cluster keys again for an environment from `open_environment`. Invalid keys return False."""
+def set_cluster_keys(environment: Environment, keys: ClusterKeys) -> None:
+    """Replace the keys of an environment from `open_environment`."""
     assert isinstance(environment.network, SocketNetwork)
-    try:
-        keys = load_cluster_keys(environ)
-    except UsageError as error:
-        environment.log.write_event("cluster_keys_reload_failed", detail=str(error))
-        return False
     environment.network.set_keys(keys)
-    environment.log.write_event("cluster_keys_reloaded", key_count=len(keys.accepted_keys))
-    return True
 
 
 def log_unhandled_exceptions(environment: Environment) -> None:

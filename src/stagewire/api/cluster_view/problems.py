@@ -119,7 +119,8 @@ def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         for node_id in filter(None, pipeline.stages)
     }
     vacancies = [Vacancy(*name, digests.get(name.pipeline)) for name in names]
-    vacancies += [Vacancy(None, stage) for stage in range(stage_count)] * missing_count
+    listed_count = min(missing_count, len(snapshot.spares) + 1)  # No spare would remain for the other pipelines.
+    vacancies += [Vacancy(None, stage) for stage in range(stage_count)] * listed_count
     if not vacancies:
         return
     sentences = []
@@ -137,18 +138,21 @@ def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
             "notice", " ".join(sentences), "The expected pipelines are ready, so the remaining stages may stop."
         )
         return
-    remedy, command = _recommend_nodes(unfillable, snapshot)
+    remedy, command = _recommend_nodes(unfillable, (missing_count - listed_count) * stage_count, snapshot)
     if missing_count and snapshot.expected_pipeline_count:
         remedy += " If the cluster should be smaller, run `stagewire resize`."
     yield Problem("warning", " ".join(sentences), remedy, command)
 
 
-def _recommend_nodes(vacancies: Sequence[Vacancy], snapshot: ClusterSnapshot) -> tuple[str, str | None]:
-    """Return the remedy for `vacancies`, which no spare can fill, and its command."""
+def _recommend_nodes(
+    vacancies: Sequence[Vacancy], unlisted_count: int, snapshot: ClusterSnapshot
+) -> tuple[str, str | None]:
+    """Return the remedy for `vacancies` and `unlisted_count` more, which no spare can fill, and its command."""
     if not vacancies:
         return "Wait: enough spares exist, and each takes a name once it has loaded its weights.", None
     count = sum(vacancy.model_digest in (None, snapshot.models[0].fingerprint) for vacancy in vacancies)
-    sentences = [f"Start {format_count(count, 'stage node')} with this entry node's [model] table."] if count else []
+    nodes = format_count(count + unlisted_count, "stage node")
+    sentences = [f"Start {nodes} with this entry node's [model] table."] if count else []
     if count < len(vacancies):
         sentences.append(
             "Restart the remaining stages of another model's pipeline with this entry node's [model] table."

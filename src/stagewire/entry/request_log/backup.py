@@ -31,6 +31,8 @@ from stagewire.entry.request_log.store import STATE_KEY, StoreState
 from stagewire.errors import UsageError
 
 STORE_MARGIN_BYTES = 2 * MAX_CHECKPOINT_BYTES  # With less free space, a store on that filesystem stops accepting.
+PROGRESS_TIMEOUT_S = 60.0
+PROGRESS_INTERVAL_S = 1.0
 
 
 class BackupError(Exception):
@@ -128,12 +130,28 @@ async def _copy_database(data_directory: Path, target_path: Path, user_id: int) 
     try:
         disk = open_disk(data_directory)
     except DirectoryInUseError:
-        await _request_copy(data_directory, target_path, user_id)
+        await _wait_for_copy(asyncio.create_task(_request_copy(data_directory, target_path, user_id)), target_path)
         return
     try:
         await disk.copy_database(target_path)
     finally:
         await disk.close()
+
+
+async def _wait_for_copy(copy: "asyncio.Task[None]", target_path: Path) -> None:
+    """It counts its own checks and not elapsed time, so a pause of this process causes no timeout."""
+    idle_s, previous_state = 0.0, None
+    try:
+        while idle_s < PROGRESS_TIMEOUT_S:
+            await asyncio.wait([copy], timeout=PROGRESS_INTERVAL_S)
+            if copy.done():
+                return copy.result()
+            status = target_path.stat()
+            state = status.st_size, status.st_mtime_ns  # A copy that has restarted overwrites its pages.
+            idle_s, previous_state = idle_s + PROGRESS_INTERVAL_S if state == previous_state else 0.0, state
+    finally:
+        copy.cancel()
+    raise DiskError(f"the node has written nothing for {PROGRESS_TIMEOUT_S:g} s; check that it and its disk respond")
 
 
 async def _request_copy(data_directory: Path, target_path: Path, user_id: int) -> None:
