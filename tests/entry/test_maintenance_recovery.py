@@ -3,7 +3,6 @@
 import pytest
 
 from stagewire.api.cache_generations import CacheGenerations
-from stagewire.entry.errors import UnavailableError
 from tests.support.entry import EntryCluster, create_key_in_shard
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
@@ -12,7 +11,6 @@ pytestmark = [pytest.mark.extended, pytest.mark.simulations]
 MAX_ACCEPTANCE_S = 9.5  # 5 s for admission, and 4 s for a silent majority.
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a drained store that restarts joins its groups again")
 def test_restart_of_a_drained_entry_node_does_not_undo_its_drain():
     """A StatefulSet restarts the drained container, and the scale-in then sends it SIGTERM."""
     with EntryCluster().start() as cluster:
@@ -28,11 +26,9 @@ def test_restart_of_a_drained_entry_node_does_not_undo_its_drain():
         cluster.restart_entry(lost)
         cluster.world.run_for(70)
         for key in keys:
-            with expect_symptom(UnavailableError, drained.host):
-                cluster.verify_request(survivor, key)
+            cluster.verify_request(survivor, key)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a drain waits only for the entry nodes that it has seen")
 def test_drain_of_the_last_pipeline_waits_for_the_requests_of_stopped_entry_nodes():
     with EntryCluster().start() as cluster:
         entries, stage = cluster.entries, cluster.find_holder(0, 1)
@@ -46,8 +42,7 @@ def test_drain_of_the_last_pipeline_waits_for_the_requests_of_stopped_entry_node
         restarted, *_ = [cluster.start_entry(entry.disk, host=entry.host) for entry in entries]
         cluster.world.run_for(90)
         outcome = cluster.find_request(restarted, "key").outcome
-        with expect_symptom(match="stage_unavailable"):
-            assert outcome.status == "completed", outcome
+        assert outcome.status == "completed", outcome
         cluster.verify_request(restarted, "key")
 
 

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
-from stagewire.api.health import REPAIR_REASON, build_health_body
+from stagewire.api.health import REPAIR_REASON, build_health_body, publish_tag
 from stagewire.config import Config
 from stagewire.entry.drain import EntryDrain
 from stagewire.entry.request_log.disk import Disk
@@ -18,6 +18,7 @@ from stagewire.model.interface import ModelBackend
 from stagewire.node.base import Node
 from stagewire.node.control import ForgetFinished
 from stagewire.pipeline.names import ENTRY_ROLE
+from stagewire.placement.peers import IDLE_TAG
 from stagewire.placement.planner import Planner
 from stagewire.transport.interface import Address, Environment
 
@@ -111,3 +112,5 @@ class EntryNode(Node):
 
     async def _hand_over_work(self) -> None:
         self.incomplete_drain_reason = await self.entry_drain.hand_over_requests()
+        if not (self.service.log.unfinished_ids or self.service.list_silent_holder_addresses()):
+            publish_tag(self.membership, IDLE_TAG, "1")

@@ -71,6 +71,7 @@ class StageNode(Node):
         def record_delay(reason: str) -> None:
             self.incomplete_drain_reason = reason
 
+        self.claimant.drain_gate.awaits_stopped_entries = False
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
                 await self.prepare_drain(record_delay)

@@ -75,7 +75,7 @@ class Claimant(Actor):
         self._stage_count = config.model.stage_count
         self._advertisement = Advertisement(compute_model_digest(fingerprint), stage_index, pipeline)
         self._peers = PeerDirectory(self._membership, registry, self._advertisement.model_digest, self._stage_count)
-        self._drain_gate = DrainGate(self, self._peers, fingerprint)
+        self.drain_gate = DrainGate(self, self._peers, fingerprint)
         self._claimed_name: StageName | None = None
         self._suggestion = Suggestion(None, 0, [], [])  # The last one accepted.
         self._stage_to_load = stage_index
@@ -115,7 +115,7 @@ class Claimant(Actor):
 
     async def wait_until_dispensable(self, report_delay: Callable[[str], None] = lambda reason: None) -> None:
         """After `begin_drain`, return once the requests of this node's model can do without it."""
-        await self._drain_gate.wait_until_dispensable(
+        await self.drain_gate.wait_until_dispensable(
             lambda: None if self._stage.failure else self._claimed_name, report_delay
         )
 

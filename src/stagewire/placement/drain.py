@@ -37,6 +37,7 @@ class DrainGate:
     """
 
     def __init__(self, actor: Actor, peers: PeerDirectory, fingerprint: str) -> None:
+        self.awaits_stopped_entries = True  # Until SIGTERM, which often follows the stop of the entry nodes.
         self._actor = actor
         self._peers = peers
         self._fingerprint = fingerprint
@@ -79,7 +80,11 @@ class DrainGate:
             self._request_seen_at = now
         if silent_addresses := _list_silent_addresses(replies):
             self._takeover_started_at = now
+        if is_unserved := not entries and peers.may_have_requests and self.awaits_stopped_entries:
+            self._needs_entry_reply = True
         if self._track_takeover(dict(zip(entries, counts, strict=True)), now) and not request_count:
+            if is_unserved:
+                return "the stopped entry nodes may hold requests for it; restart one, or start a spare"
             if silent_addresses:
                 return (
                     f"the entry nodes at {', '.join(silent_addresses)} may hold requests for it; "

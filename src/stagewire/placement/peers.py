@@ -4,12 +4,13 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from stagewire.membership import Membership
-from stagewire.membership.records import MemberStatus
+from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE, StageName, parse_stage_name
 from stagewire.placement.advertisement import Advertisement, parse_advertisement
 from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId
 
+IDLE_TAG = "idle"  # Of an entry node that leaves, and knows that no request is unfinished.
 CONCURRENT_CLAIM_WINDOW_S = 2.0  # Gossip has spread an older claim.
 
 
@@ -20,6 +21,8 @@ class PeerDirectory:
         self._model_digest = model_digest
         self._stage_count = stage_count
         self._recent_holders: dict[int, tuple[NodeId, float]] = {}  # By stage index, with the time of the change.
+        self.may_have_requests = False  # Unless the last entry node of this model that stopped had `IDLE_TAG`.
+        membership.subscribe(self._handle_member_change)
 
     def get_holder_advertisement(self, name: StageName) -> Advertisement | None:
         holder = self._registry.resolve_name(str(name))
@@ -98,6 +101,13 @@ class PeerDirectory:
                     if record := self._membership.get_member(owner_id):
                         self._membership.push_record(record, [recipient_id])
         self._recent_holders[stage_index] = holder_id, now
+
+    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if new is None or new.role != ENTRY_ROLE or new.is_live or (old is not None and not old.is_live):
+            return
+        entry = parse_advertisement(new.tags)
+        if entry and self._model_digest in (entry.model_digest, entry.previous_model_digest):
+            self.may_have_requests = IDLE_TAG not in new.tags
 
     def _list_names(self, name: StageName) -> list[StageName]:
         return [StageName(name.pipeline, stage) for stage in range(self._stage_count)]
