@@ -13,7 +13,7 @@ from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.entry.request_log.disk_space import MAX_CHECKPOINT_BYTES
 from stagewire.entry.request_log.tables import PAGE_ROW_COUNT
 from stagewire.errors import UsageError
-from tests.support.disk_log import create_answer, create_request, open_log
+from tests.support.disk_log import create_answer, create_request, open_log, read_wal_frames
 from tests.support.filesystems import mount_tmpfs, requires_mount
 
 
@@ -71,7 +71,7 @@ async def test_repeated_write_still_commits_a_page_so_that_it_is_fsynced(tmp_pat
         sizes = []
         for _ in range(2):
             await log.write_registers([create_request("request")])
-            sizes.append((tmp_path / f"{DATABASE_NAME}-wal").stat().st_size)
+            sizes.append(len(read_wal_frames(tmp_path / f"{DATABASE_NAME}-wal")))
         assert sizes[1] > sizes[0]
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from stagewire.entry.request_log.disk import DATABASE_NAME
 from stagewire.errors import UsageError
-from tests.support.disk_log import create_request, open_log
+from tests.support.disk_log import create_request, open_log, read_wal_frames
 
 WAL_NAME = f"{DATABASE_NAME}-wal"
 WAL_HEADER_BYTES, FRAME_BYTES, PAGE_BYTES = 32, 4120, 4096
@@ -60,7 +60,7 @@ async def test_later_wal_with_one_commit_that_demanded_no_fsync_is_refused(tmp_p
 async def test_wal_that_ends_inside_the_last_commit_of_its_database_is_refused(tmp_path):
     async with open_log(tmp_path) as log:
         await log.write_registers([create_request("first")])
-        content = (tmp_path / WAL_NAME).read_bytes()
+        content = read_wal_frames(tmp_path / WAL_NAME)
     (tmp_path / WAL_NAME).write_bytes(content[:-FRAME_BYTES])
     with pytest.raises(UsageError, match="older than the database"):
         await read_request_ids(tmp_path)

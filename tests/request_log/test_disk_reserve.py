@@ -6,9 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from stagewire.entry.request_log import disk_space
-from stagewire.entry.request_log.disk import DiskError
 from tests.support.disk_log import create_answer, create_request, open_log
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = pytest.mark.extended
 
@@ -33,7 +31,6 @@ class SharedFilesystem:
         return SimpleNamespace(total=FILESYSTEM_BYTES, free=max(self.available_bytes - store_bytes, 0))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each use returns the reserve to the filesystem")
 async def test_decision_on_a_full_disk_keeps_the_reserve_from_another_program(tmp_path, monkeypatch):
     filesystem = SharedFilesystem(tmp_path)
     monkeypatch.setattr(shutil, "disk_usage", filesystem.get_usage)
@@ -43,6 +40,5 @@ async def test_decision_on_a_full_disk_keeps_the_reserve_from_another_program(tm
         await log.disk.truncate_wal()
         assert filesystem.count_store_bytes() > FILESYSTEM_BYTES * disk_space.RESERVE_FILESYSTEM_FRACTION
         filesystem.is_filling = True
-        with expect_symptom(DiskError, "full"):
-            await log.write_registers([create_answer("key", b"a" * 400_000)])
+        await log.write_registers([create_answer("key", b"a" * 400_000)])
         assert await log.list_unfinished_keys() == []

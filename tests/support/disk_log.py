@@ -38,6 +38,14 @@ def create_tombstone(key):
     return Register(key, Value(1, b"", 1000 * RETENTION_S, "deleted"), is_decided=True)
 
 
+def read_wal_frames(path):
+    """Return the header and the frames of a write-ahead log, without the preallocated zeroes that follow them."""
+    content = path.read_bytes()
+    frame_bytes = 24 + int.from_bytes(content[8:12])
+    frame_count = -((32 - len(content.rstrip(b"\0"))) // frame_bytes)
+    return content[: 32 + frame_count * frame_bytes]
+
+
 class DiskLog:
     """Its clock stands still, except in `expire_answers`."""
 

@@ -7,13 +7,13 @@ import os
 import queue
 import sqlite3
 import threading
-from collections.abc import Callable, Sequence
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from stagewire.entry.request_log import damaged_files
-from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, SizeLimiter
+from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, SizeLimiter, restore_wal_space
 from stagewire.entry.request_log.marker import MarkerFile
 from stagewire.entry.request_log.read_errors import clear_read_error, get_read_error
 from stagewire.entry.request_log.wal import WriteAheadLog, check_wal_continuity
@@ -41,6 +41,10 @@ class CorruptionError(DiskError):
 
 class ReadError(DiskError):
     """A read failed, in a transaction or in `Disk.read_files`, so an earlier `CorruptionError` proves no damage."""
+
+
+class _FilesystemFullError(DiskError):
+    """The filesystem had no space for a commit or a checkpoint. The limit on the database's size was not the cause."""
 
 
 class DirectoryInUseError(UsageError):
@@ -202,6 +206,7 @@ class SqliteDisk:
             descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
             resources.callback(os.close, descriptor)
             wal_path = Path(f"{self._path}-wal")
+            restore_wal_space(wal_path)
             check_wal_continuity(descriptor, wal_path)
             for path in (self._path, wal_path):  # A restored file has the mode of its backup.
                 with suppress(FileNotFoundError, PermissionError):
@@ -264,10 +269,11 @@ class SqliteDisk:
             _deliver_results(group, self._run_group(group))
         self._has_stopped, database = None in items, self._database
         with suppress(sqlite3.Error, OSError):  # The log stays valid. `truncate_wal` reports the error.
-            if database and (
-                self._has_stopped or database.wal.get_size_bytes() >= database.size_limiter.checkpoint_bytes
-            ):
-                database.wal.truncate()
+            if database and self._has_stopped:
+                _empty_wal(database)
+                database.size_limiter.save_wal_space()
+            elif database and database.wal.get_size_bytes() >= database.size_limiter.checkpoint_bytes:
+                _truncate_wal(database)
 
     def _run_copy(self, job: Transaction) -> None:
         result = None
@@ -294,7 +300,7 @@ class SqliteDisk:
                 return [None] * len(group)
             database = database or self._open_database()
             if uses_reserve:
-                database.size_limiter.release_reserve(group[0].reserve_fraction)
+                database.size_limiter.allow_growth(group[0].reserve_fraction)
             else:
                 database.size_limiter.update_limits()
             return _commit_group(database, group)
@@ -308,13 +314,29 @@ class SqliteDisk:
                 database.connection.rollback()
             if len(group) > 1:
                 return [self._run_group([transaction])[0] for transaction in group]
-            is_full = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
-            if is_full and group[0].reserve_fraction and not uses_reserve:
-                results = self._run_group(group, uses_reserve=True)
-                with suppress(sqlite3.Error, OSError):  # Later commits would take the space that a checkpoint needs.
-                    _truncate_wal(database)
-                return results
+            if _is_full(error) and group[0].reserve_fraction and not uses_reserve:
+                return self._run_with_reserve(database, group)
             return [convert_error(error)]
+
+    def _run_with_reserve(self, database: _Database, group: list[Transaction]) -> list[Any]:
+        """The reserve file is freed only if the write-ahead log cannot take the commit, even when it is empty."""
+
+        def run_checkpoint() -> None:
+            with suppress(sqlite3.Error, OSError):
+                database.size_limiter.extend_database(database.descriptor)
+                _empty_wal(database)
+
+        run_checkpoint()
+        results = self._run_group(group, uses_reserve=True)
+        if isinstance(results[0], _FilesystemFullError):
+            with suppress(OSError):
+                database.size_limiter.release_reserve()
+            run_checkpoint()
+            results = self._run_group(group, uses_reserve=True)
+        run_checkpoint()  # Later commits would take the space that this one needs in the database file.
+        with suppress(OSError):
+            database.size_limiter.allocate_reserve()
+        return results
 
 
 def _may_be_damaged(open_error: Exception) -> bool:
@@ -330,14 +352,33 @@ async def _run_in_thread(function: Callable[[Path], T], path: Path) -> T:
         raise DiskError(str(error)) from error
 
 
+def _empty_wal(database: _Database) -> None:
+    database.wal.truncate(database.size_limiter.reserve_bytes if database.size_limiter.must_keep_wal() else 0)
+
+
 def _truncate_wal(database: _Database) -> None:
-    database.wal.truncate()
+    _empty_wal(database)
     database.size_limiter.allocate_reserve()
+
+
+@contextmanager
+def _detect_full_filesystem() -> Iterator[None]:
+    try:
+        yield
+    except sqlite3.OperationalError as error:
+        if _is_full(error):
+            raise _FilesystemFullError(str(error)) from error
+        raise
+
+
+def _is_full(error: Exception) -> bool:
+    return isinstance(error, _FilesystemFullError) or getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
 
 
 def _commit_group(database: _Database, group: list[Transaction]) -> list[Any]:
     if group[0].function is mark_truncation:
-        _truncate_wal(database)
+        with _detect_full_filesystem():
+            _truncate_wal(database)
         return [None] * len(group)
     connection, is_durable = database.connection, any(transaction.is_durable for transaction in group)
     # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
@@ -350,7 +391,8 @@ def _commit_group(database: _Database, group: list[Transaction]) -> list[Any]:
         raise DiskError("database or disk is full")  # Small writes could reuse free pages, and would hide it.
     if has_changes and not is_durable:
         connection.execute(pragma)
-    connection.commit()
+    with _detect_full_filesystem():
+        connection.commit()
     if has_changes or is_durable:
         database.wal.record_commit()
     return results

@@ -8,6 +8,7 @@ import os
 import sqlite3
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from stagewire.errors import UsageError
@@ -46,22 +47,40 @@ class WriteAheadLog:
         except FileNotFoundError:
             return 0
 
-    def truncate(self) -> None:
-        """Call this between transactions. After a crash at any point, the next call repeats the work."""
-        if not self.get_size_bytes():
+    def truncate(self, kept_bytes: int = 0) -> None:
+        """Call this between transactions. After a crash at any point, the next call repeats the work.
+
+        The file keeps its first `kept_bytes`, as zeroes, unless its filesystem needs free space to overwrite them.
+        """
+        data = self._path.read_bytes() if self.get_size_bytes() else b""
+        if data == bytes(len(data)):
             return
-        self._connection.execute("PRAGMA wal_checkpoint(FULL)").fetchall()
-        if page_numbers := self._find_pages_with_residue():
+        is_busy, _, _ = self._connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()[0]
+        if page_numbers := self._find_pages_with_residue(data):
             for page_number in page_numbers:
                 offset = (page_number - 1) * self._page_bytes
                 if residue := _find_residue(memoryview(os.pread(self._database_descriptor, self._page_bytes, offset))):
                     os.pwrite(self._database_descriptor, bytes(len(residue)), offset + residue.start)
             self._connection.execute("PRAGMA shrink_memory")  # A cached page would bring its residue back.
             os.fsync(self._database_descriptor)
+        if kept_bytes and not is_busy:  # The next commit then writes a new header.
+            with suppress(OSError):
+                return self._write_zeroes(min(len(data.rstrip(b"\0")), kept_bytes), kept_bytes)
         self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
-    def _find_pages_with_residue(self) -> set[int]:
-        frames = _split_frames(memoryview(self._path.read_bytes()), self._page_bytes)
+    def _write_zeroes(self, byte_count: int, kept_bytes: int) -> None:
+        """The header goes first, because recovery would replay the start of a partly overwritten log."""
+        with self._path.open("r+b") as file:
+            for count in (_WAL_HEADER.size, byte_count):
+                file.seek(0)
+                file.write(bytes(count))
+                file.flush()
+                os.fsync(file.fileno())
+            if os.fstat(file.fileno()).st_size > kept_bytes:
+                file.truncate(kept_bytes)
+
+    def _find_pages_with_residue(self, data: bytes) -> set[int]:
+        frames = _split_frames(memoryview(data), self._page_bytes)
         return {_FRAME_HEADER.unpack(header)[0] for header, page in frames if _find_residue(page)} - {0}
 
 
