@@ -1,5 +1,6 @@
 """A real filesystem, on which another program takes every byte as soon as it is free."""
 
+import re
 import shutil
 import subprocess
 import sys
@@ -8,9 +9,10 @@ from contextlib import contextmanager
 import pytest
 
 from stagewire.entry.request_log import disk_space
-from stagewire.entry.request_log.disk import DATABASE_NAME
-from tests.support.disk_log import create_answer, create_request, create_tombstone, open_log
+from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError
+from tests.support.disk_log import VIEW, create_answer, create_request, create_tombstone, open_log
 from tests.support.filesystems import mount_tmpfs, requires_mount
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 FILLER_SCRIPT = """
 import os, sys, time
@@ -74,3 +76,25 @@ async def test_commits_after_a_log_was_emptied_in_place_survive_a_crash(tmp_path
                 await log.store.truncate_wal()
             wal = (directory / f"{DATABASE_NAME}-wal").read_bytes()
             assert wal == bytes(disk_space.MAX_RESERVE_BYTES)
+
+
+@pytest.mark.extended
+@requires_mount
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a rebuilt index must fit in the write-ahead log")
+async def test_damaged_index_that_exceeds_the_reserve_is_rebuilt_on_a_full_disk(tmp_path):
+    directory, keys = tmp_path / "data", [f"{index:0200}" for index in range(16_000)]
+    with mount_tmpfs(directory, 24):
+        async with open_log(directory) as log:
+            for start in range(0, len(keys), 1000):
+                await log.write_registers([create_answer(key) for key in keys[start : start + 1000]])
+        content = (path := directory / DATABASE_NAME).read_bytes()
+        entry = f"{VIEW.group_id}{keys[500]}".encode()
+        offset = next(m.end() - 1 for m in re.finditer(entry, content) if content[m.start() // 4096 * 4096] == 0x0A)
+        path.write_bytes(content[:offset] + b"x" + content[offset + 1 :])
+        async with open_log(directory) as log:
+            with fill_continuously(directory):
+                with pytest.raises(DiskError):
+                    await log.read_registers([keys[500]])
+                await log.store.probe_disk()
+                with expect_symptom(DiskError, "damaged"):
+                    assert await log.read_registers([keys[500]])

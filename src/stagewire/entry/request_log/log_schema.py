@@ -8,6 +8,11 @@ from typing import Any, NamedTuple
 from stagewire.entry.request_log.views import compute_hash
 from stagewire.errors import UsageError
 
+# They confirm the results of the other indexes. A store lacks them until it has room, and is unwritable meanwhile.
+_CONFIRMING_INDEXES = {
+    "registers_by_key_only": "CREATE INDEX registers_by_key_only ON registers (key)",
+    "registers_undecided": "CREATE INDEX registers_undecided ON registers (group_id) WHERE state < 3",
+}
 # Element N migrates version N to N + 1. None rewrites a row, so a large log needs no more free space than its indexes.
 _MIGRATIONS = (
     (
@@ -67,14 +72,11 @@ _MIGRATIONS = (
         WHERE group_id = old.group_id AND state = old.state AND bucket_ms = old.bucket_ms AND row_count <= 0;
     END""",
     ),
-    (  # Version 5 also appends fields to a group's state and to its views, and gives a group's rows segments.
-        "CREATE INDEX registers_by_key_only ON registers (key)",
-        "CREATE INDEX registers_undecided ON registers (group_id) WHERE state < 3",
-    ),
+    # Version 5 also appends fields to a group's state and to its views, and gives a group's rows segments.
+    tuple(_CONFIRMING_INDEXES.values()),
 )
 FORMAT_VERSION = len(_MIGRATIONS)
 FIRST_GROUP_VERSION = 4  # The requests of an earlier version must be imported.
-MIGRATION_BYTES_PER_ROW = 140  # Version 5's indexes, in the write-ahead log and in the database.
 TABLE_NAMES = ("metadata", "requests", "groups", "registers", "digests")
 
 
@@ -98,14 +100,21 @@ def read_version(connection: sqlite3.Connection) -> int:
 def migrate_schema(connection: sqlite3.Connection, version: int, metadata: dict[str, bytes]) -> None:
     for statements in _MIGRATIONS[version:]:
         for statement in statements:
-            connection.execute(statement)
+            if version < FIRST_GROUP_VERSION or statement not in _CONFIRMING_INDEXES.values():
+                connection.execute(statement)
     connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     write_metadata(connection, metadata)
 
 
-def estimate_migration_bytes(connection: sqlite3.Connection) -> int:
-    row_count: int = connection.execute("SELECT count(*) FROM registers").fetchone()[0]
-    return row_count * MIGRATION_BYTES_PER_ROW
+def list_deferred_indexes(connection: sqlite3.Connection) -> list[str]:
+    """Return the names of the indexes that the migration from version 4 has left to `create_deferred_indexes`."""
+    names = connection.execute("SELECT group_concat(name, ' ') FROM sqlite_master WHERE type = 'index'").fetchone()[0]
+    return [name for name in _CONFIRMING_INDEXES if name not in (names or "").split()]
+
+
+def create_deferred_indexes(connection: sqlite3.Connection) -> None:
+    for name in list_deferred_indexes(connection):
+        connection.execute(_CONFIRMING_INDEXES[name])
 
 
 @cache
@@ -131,7 +140,7 @@ def list_corrections(connection: sqlite3.Connection, version: int = FORMAT_VERSI
     stored = {name: str(sql).split() for name, sql in connection.execute(query)}
     statements: list[str] = []
     for name, sql in _query_intact_schema(query, version):
-        if stored.get(name) != sql.split():
+        if stored.get(name) != sql.split() and (name in stored or name not in _CONFIRMING_INDEXES):
             statements += f"DROP {'TRIGGER' if 'TRIGGER' in sql else 'INDEX'} IF EXISTS {name}", sql
     return statements
 

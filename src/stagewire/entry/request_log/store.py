@@ -2,7 +2,6 @@
 
 import asyncio
 import enum
-import math
 import sqlite3
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -13,7 +12,7 @@ import msgspec
 
 from stagewire.entry.request_log import index_checks, integrity, log_schema, tables
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError, ReadError
-from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, MAX_RESERVE_BYTES
+from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.disk_timeout import CHECK_INTERVAL_S, DISK_TIMEOUT_S, DiskWatchdog
 from stagewire.entry.request_log.interface import StoreId
 from stagewire.entry.request_log.salvage import salvage_rows
@@ -67,7 +66,7 @@ class Store:
         self._transaction_number = 0
         self._marked_number = 0
         self._condition = _Condition.INTACT
-        self._repair_at = 0.0
+        self._repair_at = self._indexing_at = 0.0
         self._may_have_dropped_pages = True  # See `probe_disk`.
         self._initial_metadata: dict[str, bytes | None] = {}
 
@@ -136,17 +135,8 @@ class Store:
             values["previous_version"] = version
         migrate = partial(log_schema.migrate_schema, version=version, metadata=_encode_values(values))
         await self.truncate_wal()
-        try:
-            async with self.watchdog.limit_duration():
-                await self._disk.run_transaction(migrate, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
-        except DiskError as error:
-            if version < log_schema.FIRST_GROUP_VERSION or "disk is full" not in str(error):
-                raise
-            byte_count = await self._run_unchecked(log_schema.estimate_migration_bytes) + MAX_RESERVE_BYTES
-            raise DiskError(
-                f"{error}; its upgrade from format version {version} needs {math.ceil(byte_count / 2**20)} MiB of free "
-                "space in the data directory. It is unchanged, so the previous release can still open it"
-            ) from error
+        async with self.watchdog.limit_duration():
+            await self._disk.run_transaction(migrate, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
 
     async def _reset_database(self) -> None:
         self.has_old_data, self.reset_time_s = False, self.get_time_s() if self.store_id else 0.0
@@ -176,8 +166,22 @@ class Store:
             for probe in (bytes(WRITE_PROBE_BYTES), b""):
                 values = _encode_values({"probe": probe, **dict.fromkeys(STORE_ID_KEYS, self.store_id)})
                 await self._run_checked(partial(log_schema.write_metadata, values=values), 0.0)
+            if await self._run_checked(log_schema.list_deferred_indexes, 0.0):
+                await self._create_indexes()
             self.is_writable = self._condition is _Condition.INTACT
             self.handle_status_change()
+
+    async def _create_indexes(self) -> None:
+        """As `_recover_database`, it has no timeout, and pauses after a failure."""
+        clock = self._environment.clock
+        if (started_at := clock.now()) < self._indexing_at:
+            raise DiskError("the disk had no room for the indexes")
+        try:
+            await self._disk.run_transaction(log_schema.create_deferred_indexes, durable=True)
+        except DiskError as error:
+            self._indexing_at = clock.now() + REPAIR_BACKOFF_FACTOR * (clock.now() - started_at)
+            self._handle_disk_error(error)
+            raise
 
     async def _recover_database(self) -> None:
         """It reads the whole log, so it has no timeout, and after a failure it leaves the disk alone for a while."""

@@ -12,7 +12,14 @@ from msgspec.structs import replace
 
 from stagewire.entry.request_log import index_checks, log_schema
 from stagewire.entry.request_log.disk import CorruptionError
-from stagewire.entry.request_log.index_checks import DamagedIndexError, confirm_entries, list_entries
+from stagewire.entry.request_log.index_checks import (
+    IS_LISTED,
+    LISTED_BY_KEY_ONLY,
+    UNDECIDED_ROWS,
+    DamagedIndexError,
+    confirm_entries,
+    list_entries,
+)
 from stagewire.entry.request_log.interface import Ballot, StoreId
 from stagewire.entry.request_log.log_messages import Digests, RowCursor
 from stagewire.entry.request_log.registers import NO_BALLOT, BodyId, Register, RowState, Value
@@ -31,11 +38,7 @@ _DECIDED_STATES = f"({RowState.DECIDED}, {RowState.ERASED})"
 _KEY_TEXT = "CAST(registers.key AS TEXT)"  # A flipped bit can make it a blob, which JSON cannot hold.
 _BY_KEY = "registers INDEXED BY registers_by_key"
 _BY_EXPIRY = "registers INDEXED BY registers_by_expiry"
-# These two indexes confirm that a query on one of the others has omitted no row.
-_BY_KEY_ONLY = "registers INDEXED BY registers_by_key_only"
-_UNDECIDED_ROWS = "registers INDEXED BY registers_undecided"
-_IS_LISTED = "group_id = json_extract(value, '$[0]') AND registers.key = json_extract(value, '$[1]')"
-_LISTED_KEYS = f"json_each(?) CROSS JOIN {_BY_KEY} ON {_IS_LISTED}"
+_LISTED_KEYS = f"json_each(?) CROSS JOIN {_BY_KEY} ON {IS_LISTED}"
 _LISTED_ROWS = f"{_LISTED_KEYS} AND staged_for = {LIVE}"
 _MATCHES_ROW = "EXISTS (SELECT 1 FROM registers AS stored NOT INDEXED WHERE {})".format(
     " AND ".join(
@@ -221,7 +224,7 @@ def read_rows(
     condition, parameters = "" if includes_staged else f" AND staged_for = {LIVE}", [_encode_json(keys)]
     rows = _read_rows(connection, _LISTED_KEYS + condition, parameters)
     if includes_staged or len(rows) < len(keys):
-        source = f"json_each(?) CROSS JOIN {_BY_KEY_ONLY} ON {_IS_LISTED}{condition}"
+        source = LISTED_BY_KEY_ONLY + condition
         confirm_entries(connection, _list_row_entries(rows), source, parameters)
     return rows
 
@@ -288,7 +291,7 @@ def _decode_header(hex_header: str) -> Value:
 
 def _read_undecided_rows(connection: sqlite3.Connection, condition: str, parameters: Sequence[object]) -> list[Row]:
     rows = _read_rows(connection, f"{_BY_EXPIRY} WHERE {condition}", parameters)
-    source = f"{_UNDECIDED_ROWS} WHERE {_UNDECIDED} AND {condition}"
+    source = f"{UNDECIDED_ROWS} WHERE {_UNDECIDED} AND {condition}"
     confirm_entries(connection, _list_row_entries(rows), source, parameters)
     return rows
 
@@ -304,7 +307,7 @@ def read_running_sizes(connection: sqlite3.Connection, segment_id: str) -> dict[
     columns = f"row_id, {_KEY_TEXT}, hex(header), length(body)"
     query = f"SELECT json_group_array(json_array({columns})) FROM {_BY_EXPIRY} WHERE {condition}"
     items = msgspec.json.decode(connection.execute(query, (segment_id,)).fetchone()[0])
-    source = f"{_UNDECIDED_ROWS} WHERE {_UNDECIDED} AND {condition}"
+    source = f"{UNDECIDED_ROWS} WHERE {_UNDECIDED} AND {condition}"
     confirm_entries(connection, (tuple(item[:2]) for item in items), source, (segment_id,))
     return {(key, _decode_header(header).nonce): size for _, key, header, size in items}
 
@@ -352,7 +355,7 @@ def _delete_rows(connection: sqlite3.Connection, row_ids: Sequence[int]) -> None
 
 def delete_undecided_rows(connection: sqlite3.Connection, segment_id: str, *, includes_live: bool) -> None:
     condition = f"group_id = ? AND {_UNDECIDED} AND (? OR staged_for != {LIVE})"
-    entries = _list_confirmed_entries(connection, (_BY_EXPIRY, _UNDECIDED_ROWS), condition, (segment_id, includes_live))
+    entries = _list_confirmed_entries(connection, (_BY_EXPIRY, UNDECIDED_ROWS), condition, (segment_id, includes_live))
     _delete_rows(connection, [row_id or 0 for row_id, _ in entries])
 
 
@@ -424,10 +427,10 @@ def list_groups_with_rows(connection: sqlite3.Connection, states: Iterable[RowSt
         f"group_id BETWEEN groups.group_id AND groups.group_id || '{SEGMENT_SEPARATOR}~' "
         f"AND state IN ({','.join(map(str, states))})"
     )
-    sources = f"{_BY_EXPIRY} WHERE", "digests WHERE", f"{_UNDECIDED_ROWS} WHERE {_UNDECIDED} AND"
+    sources = f"{_BY_EXPIRY} WHERE", "digests WHERE", f"{UNDECIDED_ROWS} WHERE {_UNDECIDED} AND"
     has_row = " OR ".join(f"EXISTS (SELECT 1 FROM {source} {condition})" for source in sources)
     query = f"SELECT json_group_array(CAST(group_id AS TEXT)) FROM groups NOT INDEXED WHERE {has_row}"
-    return set(msgspec.json.decode(connection.execute(query).fetchone()[0]))
+    return set(msgspec.json.decode(index_checks.query_value(connection, query)))
 
 
 def read_digests(connection: sqlite3.Connection, group: GroupState, *, must_cover_rows: bool = False) -> Digests:
