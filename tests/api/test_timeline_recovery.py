@@ -4,12 +4,10 @@ import pytest
 
 from tests.api.test_dashboard import expect, page, submit_api_key  # noqa: F401
 from tests.support.http_api import create_cluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = pytest.mark.extended
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="every error ends the polling of a timeline")
 def test_timeline_is_polled_again_after_a_connection_error(page):  # noqa: F811
     with create_cluster() as cluster:
         page.clock.install()
@@ -30,5 +28,4 @@ def test_timeline_is_polled_again_after_a_connection_error(page):  # noqa: F811
         page.clock.run_for(30_000)
         lookup_count = page.evaluate("window.lookupCount")
     assert lookup_count > 0
-    with expect_symptom():
-        assert lookup_count > 1
+    assert lookup_count > 1

@@ -12,7 +12,7 @@ MAX_GAP_COUNT = 5
 
 
 class Cause(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    code: str  # docs/operations.md lists the codes.
+    code: str  # docs/slow-requests.md lists the codes.
     node_id: NodeId | None = None
     address: Address | None = None
     stage: int | None = None  # None for an entry node.

@@ -1,7 +1,7 @@
 """The recent events, in words. Events that concern many streams are summed into one line."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -71,6 +71,19 @@ def group_events(events: Iterable[RequestEvent]) -> list[RequestEvent]:
     return groups
 
 
+def _merge_events(events: Collection[Event], other_events: Iterable[Event]) -> list[Event]:
+    """Return the newest events, oldest first. Two nodes record one change at slightly different times."""
+    times: dict[str, list[float]] = {}
+    for event in events:
+        times.setdefault(event.message, []).append(event.time)
+    new_events = (
+        event
+        for event in other_events
+        if not any(abs(event.time - time) < GROUPING_WINDOW_S for time in times.get(event.message, ()))
+    )
+    return sorted([*events, *new_events], key=lambda event: event.time)[-MAX_RECENT_EVENTS:]
+
+
 class MemberEventLog:
     """Records changes of member status, takeovers of names, and rewirings."""
 
@@ -79,11 +92,23 @@ class MemberEventLog:
         self._clock = membership.environment.clock
         self._count_spares = count_spares
         self._holder_ids: dict[str, NodeId] = {}  # The latest holder of each name, also while the name is vacant.
+        self._held_names: dict[NodeId, str] = {}  # The latest name of each member, also after its release.
+        self._peer_events: list[Event] = []  # Other entry nodes had recorded them when this one met them.
         for record in membership.get_members():
+            if record.claims:
+                self._held_names[record.node_id] = record.claims[0].name
             self._holder_ids |= {claim.name: record.node_id for claim in record.claims if record.is_live}
         membership.subscribe(self._handle_member_change)
 
+    def list_events(self) -> list[Event]:
+        return _merge_events(self.events, self._peer_events)
+
+    def add_peer_events(self, events: Iterable[Event]) -> None:
+        self._peer_events = _merge_events(self._peer_events, events)
+
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if old is not None and new is None:
+            self._held_names.pop(old.node_id, None)
         if new is not None and new.is_live:
             self._record_takeovers(old, new)
         if old is None or new is None:
@@ -102,11 +127,14 @@ class MemberEventLog:
     def _record_takeovers(self, old: MemberRecord | None, new: MemberRecord) -> None:
         old_names = {claim.name for claim in old.claims} if old else set()
         for name in (claim.name for claim in new.claims if claim.name not in old_names):
-            if self._holder_ids.get(name, new.node_id) != new.node_id:
+            if (previous_name := self._held_names.get(new.node_id, name)) != name:
+                vacancy = f". {previous_name} is vacant" if self._holder_ids.get(previous_name) == new.node_id else ""
+                self._record_event(f"The stage node at {new.address} moved from {previous_name} to {name}{vacancy}")
+            elif self._holder_ids.get(name, new.node_id) != new.node_id:
                 count = self._count_spares()
                 remainder = f"Spares left: {count}" if count else "It was the last spare"
                 self._record_event(f"The spare at {new.address} took over {name}. {remainder}")
-            self._holder_ids[name] = new.node_id
+            self._holder_ids[name], self._held_names[new.node_id] = new.node_id, name
 
     def _record_event(self, message: str) -> None:
         self.events.append(Event(self._clock.get_unix_time(), message))

@@ -105,9 +105,9 @@ def _find_outages(snapshot: ClusterSnapshot) -> Iterator[Problem]:
 
 def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     stage_count = snapshot.config.model.stage_count
-    names = [
+    names = [  # The pipeline that is closest to ready comes first.
         StageName(pipeline.pipeline, stage)
-        for pipeline in snapshot.pipelines
+        for pipeline in sorted(snapshot.pipelines, key=lambda each: each.stages.count(None))
         for stage, node_id in enumerate(pipeline.stages)
         if node_id is None
     ]

@@ -7,6 +7,7 @@ from stagewire.api.cluster_view.activity import PROMPT_WINDOW_S
 from stagewire.api.cluster_view.phrases import format_count
 from stagewire.api.cluster_view.snapshot import ClusterSnapshot, Problem, Severity
 from stagewire.api.compilation_queue import QUEUE_MESSAGE
+from stagewire.entry.demand import WINDOW_S
 
 WARNING_SHARE = 0.05  # Of all prompts.
 MAJORITY_SHARE = 0.5
@@ -23,7 +24,7 @@ def find_refusal_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     if counts.overloaded:
         share = counts.overloaded / total_count
         severity: Severity = "critical" if share > MAJORITY_SHARE else "warning" if share > WARNING_SHARE else "notice"
-        cause = f', with the message "{snapshot.refusal_reason}"' if snapshot.refusal_reason else ""
+        cause = f', the latest with the message "{snapshot.refusal_reason}"' if snapshot.refusal_reason else ""
         remedy = "Add pipelines, or send fewer prompts at once."
         if snapshot.refusal_reason == BUDGET_MESSAGE:
             remedy = "Add entry nodes, or upload fewer large bodies at once."
@@ -31,6 +32,8 @@ def find_refusal_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
             remedy = "Add entry nodes, or send fewer distinct schemas at once."
         elif limit := snapshot.config.entry.max_streams_per_pipeline:
             remedy += f" entry.max_streams_per_pipeline = {limit} also limits the streams."
+        if snapshot.load.utilization is not None and snapshot.load.utilization < snapshot.load.target_utilization:
+            remedy += f" Utilization is a mean of {WINDOW_S:g} s, so a burst or a brief outage barely raises it."
         yield Problem(severity, f"Overloaded. {describe_share(counts.overloaded)}{cause}.", remedy)
     if counts.limited:
         yield Problem(

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, get_args
 
 import msgspec
@@ -18,7 +18,7 @@ from stagewire.api.cluster_view.load import LoadEstimator, LoadView
 from stagewire.api.cluster_view.members import Condition, MemberState, MemberView, describe_member, find_entry_condition
 from stagewire.api.cluster_view.model_change import describe_model
 from stagewire.api.cluster_view.problems import list_problems
-from stagewire.api.cluster_view.request_history import RequestHistory
+from stagewire.api.cluster_view.request_history import RequestCounts, RequestHistory
 from stagewire.api.cluster_view.size_file import SavedSize, SizeFile
 from stagewire.api.cluster_view.slow_nodes import SlowNodeMonitor
 from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, ModelView, Problem, StoreProblem
@@ -39,6 +39,11 @@ HISTORY_SAMPLE_COUNT = 120
 Health = Literal["healthy", "degraded", "down"]
 
 
+class PastActivity(msgspec.Struct, array_like=True):
+    request_counts: dict[NodeId, RequestCounts]
+    member_events: list[Event]
+
+
 class EntryReport(msgspec.Struct, array_like=True):
     activity: NodeActivity
     health_reason: str | None
@@ -47,6 +52,8 @@ class EntryReport(msgspec.Struct, array_like=True):
     store_problem: StoreProblem | None
     live_counts: dict[str, int] = {}  # Of the members that it knew with `peaks`, by role.
     declared_size: DeclaredSize = DeclaredSize()
+    past_source_ids: list[NodeId] = []  # The peers whose `past_activity` it has received.
+    past_activity: PastActivity | None = None  # While a peer lacks it, as after that peer's start.
 
 
 class Totals(msgspec.Struct):
@@ -93,6 +100,7 @@ class ClusterReporter(Collector):
             ENTRY_ROLE: ExpectedCount(1),
         }
         self._has_adopted_peaks = False
+        self._past_source_ids: set[NodeId] = set()
         self._live_ids: dict[str, list[NodeId]] = {}  # By role, until a member's liveness changes.
         self._history_started_at = self._environment.clock.get_unix_time()
         self._size_file = size_file
@@ -197,6 +205,7 @@ class ClusterReporter(Collector):
         if reports and not self._has_adopted_peaks and not any(map(self._may_predate_drain, reports.values())):
             self._adopt_peaks(list(reports.values()))
         self._apply_declared_size()
+        self._import_past_activity(reports)
         self._record_pipeline_count(self._context.dispatcher.count_ready_pipelines())
         self._count_entry_nodes()
         self.sampler.update_activity()
@@ -218,7 +227,23 @@ class ClusterReporter(Collector):
             self._find_store_problem(),
             {role: len(self._list_live_nodes(role)) for role in peaks},
             self._applied_size,
+            sorted(self._past_source_ids),
+            self._export_past_activity(reports.values()),
         )
+
+    def _import_past_activity(self, reports: Mapping[NodeId, EntryReport]) -> None:
+        """A peer that was silent sends it again, because it may have seen what this node has missed."""
+        self._past_source_ids &= reports.keys()
+        for node_id, report in reports.items():
+            if report.past_activity is not None and node_id not in self._past_source_ids:
+                self._past_source_ids.add(node_id)
+                self._request_history.record_activities(report.past_activity.request_counts)
+                self._member_events.add_peer_events(report.past_activity.member_events)
+
+    def _export_past_activity(self, reports: Iterable[EntryReport]) -> PastActivity | None:
+        if all(self._environment.node_id in report.past_source_ids for report in reports):
+            return None
+        return PastActivity(self._request_history.export_counts(), self._member_events.list_events())
 
     def _apply_declared_size(self) -> None:
         """A count that returns to `auto` starts from the present size, and not from a peak that was given up."""
@@ -309,7 +334,8 @@ class ClusterReporter(Collector):
         return total
 
     def _list_events(self) -> list[Event]:
-        events = [*self._member_events.events, *(event.describe_event() for event in self._request_history.events)]
+        events = self._member_events.list_events()
+        events += [event.describe_event() for event in self._request_history.events]
         events += self._slow_nodes.events
         return sorted(events, key=lambda event: event.time, reverse=True)[:MAX_RECENT_EVENTS]
 

@@ -9,6 +9,10 @@ export class StatusError extends Error {
   }
 }
 
+export function isTemporary(error) {
+  return !(error instanceof StatusError) || error.status === 429 || error.status >= 500;
+}
+
 export function getApiKey() {
   return sessionStorage.getItem(STORAGE_KEY);
 }

@@ -27,7 +27,7 @@ class Chart {
     const getY = (value) => BOTTOM - (value / maximum) * (BOTTOM - TOP);
     const gridLines = [0, maximum / 2, maximum].flatMap((value) => [
       createSvgElement("line", { x1: LEFT, x2: RIGHT, y1: getY(value), y2: getY(value) }),
-      createSvgElement("text", { x: LEFT - 6, y: getY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
+      createSvgElement("text", { x: LEFT - 6, y: getY(value) + 4, "text-anchor": "end" }, formatLabel(value)),
     ]);
     const paths = this.seriesNames.map((_, series) => {
       const commands = samples.map((sample, index) => {
@@ -51,6 +51,11 @@ class Chart {
       ),
     );
   }
+}
+
+// It has at most four characters, which fit left of the axis.
+function formatLabel(value) {
+  return value.toLocaleString("en", { notation: "compact" });
 }
 
 function roundUp(value) {

@@ -62,6 +62,6 @@ export function renderEvents(events) {
     const timeElement = createElement("time", {}, new Date(1000 * time).toLocaleTimeString("en-GB"));
     return createElement("li", { "data-key": time }, timeElement, message);
   });
-  if (!items.length) items.push(createElement("li", { class: "muted" }, "None since this entry node started."));
+  if (!items.length) items.push(createElement("li", { class: "muted" }, "None that a running entry node has seen."));
   updateChildren(getElement("events"), items);
 }

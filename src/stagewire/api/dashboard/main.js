@@ -25,6 +25,11 @@ function showHealth(text, health) {
   document.title = `${text} - stagewire`;
 }
 
+function showKeyForm() {
+  getElement("key-form").hidden = false;
+  getElement("api-key").focus();
+}
+
 async function refreshPage() {
   const content = getElement("content");
   try {
@@ -47,12 +52,12 @@ async function refreshPage() {
       showLinkedRequest();
     }
     content.classList.remove("stale");
+    getElement("change-key").hidden = !getApiKey();
   } catch (error) {
     if (error instanceof StatusError && error.status === 401) {
       showHealth(getApiKey() ? "Invalid API key" : "API key required", "down");
       content.hidden = true;
-      getElement("key-form").hidden = false;
-      getElement("api-key").focus();
+      showKeyForm();
       return;
     }
     showHealth("No data from this entry node", "down");
@@ -69,8 +74,10 @@ getElement("key-form").addEventListener("submit", (event) => {
   setApiKey(getElement("api-key").value.trim());
   event.target.reset();
   event.target.hidden = true;
-  refreshPage();
+  if (getElement("content").hidden) refreshPage(); // Otherwise the polling has not stopped.
+  else showLinkedRequest();
 });
+getElement("change-key").addEventListener("click", showKeyForm);
 initializeNodeSearch();
 initializePromptBox();
 initializeRequestSearch();

@@ -20,6 +20,12 @@ function listCells(member) {
   return cells.map((cell) => cell || "–");
 }
 
+// A whole name must be equal, because pipeline/0/stage/1 is a part of pipeline/0/stage/10.
+function matchesTerm(member, term) {
+  if (/^pipeline\/\d+\/stage\/\d+$/.test(term)) return member.name === term;
+  return listCells(member).join(" ").toLowerCase().includes(term);
+}
+
 // Nodes with a problem come first, and then entry nodes and spares, which the grid of pipelines does not show.
 function getSortKey(member) {
   const { role, name, address } = member;
@@ -31,7 +37,7 @@ export function renderNodes(members) {
   currentMembers = members;
   const terms = search.value.toLowerCase().split(/\s+/);
   const rows = members
-    .filter((member) => terms.every((term) => listCells(member).join(" ").toLowerCase().includes(term)))
+    .filter((member) => terms.every((term) => matchesTerm(member, term)))
     .sort((first, second) => collator.compare(getSortKey(first), getSortKey(second)))
     .map((member) => {
       const cells = listCells(member).map((cell) => createElement("td", {}, cell === member.url ? createLink(cell) : cell));

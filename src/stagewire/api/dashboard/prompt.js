@@ -1,6 +1,6 @@
 // The prompt box: streams one chat completion at a time, and resumes it after a lost connection.
 
-import { StatusError, sendRequest } from "./api.js";
+import { isTemporary, sendRequest } from "./api.js";
 import { getElement } from "./elements.js";
 import { createRequestLink, describeEnd } from "./timeline.js";
 
@@ -50,22 +50,20 @@ async function readAnswer(response) {
   }
 }
 
-function isRetryable(error) {
-  if (error instanceof StatusError) return error.status === 429 || error.status >= 500;
-  return !(error instanceof GenerationError);
-}
-
 async function streamAnswer(content) {
   const body = { messages: [{ role: "user", content }], stream: true, stream_options: { include_usage: true } };
-  let response = await sendRequest("v1/chat/completions", { method: "POST", body: JSON.stringify(body) });
-  request = { id: response.headers.get("X-Request-Id"), headers: {}, isCancelled: false };
+  request = { id: null, headers: {}, isCancelled: false, submission: new AbortController() };
+  statusLine.textContent = "Waiting for this entry node to accept the prompt";
   cancelButton.hidden = false;
+  const options = { method: "POST", body: JSON.stringify(body), signal: request.submission.signal };
+  let response = await sendRequest("v1/chat/completions", options);
+  request.id = response.headers.get("X-Request-Id");
   for (;;) {
     try {
       response ??= await sendRequest(`v1/requests/${request.id}/stream`, { headers: request.headers });
       return await readAnswer(response);
     } catch (error) {
-      if (request.isCancelled || !isRetryable(error)) throw error;
+      if (request.isCancelled || error instanceof GenerationError || !isTemporary(error)) throw error;
       response = null;
       statusLine.textContent = `Reconnecting to resume ${request.id}: ${error.message}`;
       await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
@@ -74,7 +72,8 @@ async function streamAnswer(content) {
 }
 
 function showError(error) {
-  statusLine.textContent = `Error: ${error.message}`;
+  const subject = request.id ? [" in ", createRequestLink(request.id)] : [];
+  statusLine.replaceChildren("Error", ...subject, `: ${error.message}`);
 }
 
 export function initializePromptBox() {
@@ -93,6 +92,7 @@ export function initializePromptBox() {
   });
   cancelButton.addEventListener("click", () => {
     request.isCancelled = true;
+    if (!request.id) return request.submission.abort(new Error("Cancelled before the entry node confirmed the prompt."));
     sendRequest(`v1/requests/${request.id}/cancel`, { method: "POST" }).catch(showError);
   });
 }

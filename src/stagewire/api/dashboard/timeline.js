@@ -1,6 +1,6 @@
 // Looks a request up by its id, and draws its timeline. The id is in the page's fragment, so a link can share it.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, isTemporary } from "./api.js";
 import { createElement, formatDuration, formatNumber, getElement } from "./elements.js";
 
 const FRAGMENT_PREFIX = "#request=";
@@ -11,7 +11,9 @@ const [input, result] = ["request-id", "request-result"].map(getElement);
 let lookupCount = 0;
 
 export function createRequestLink(requestId) {
-  return createElement("a", { href: FRAGMENT_PREFIX + requestId }, requestId);
+  const link = createElement("a", { href: FRAGMENT_PREFIX + requestId }, requestId);
+  link.addEventListener("click", () => link.hash === location.hash && showLinkedRequest()); // No hashchange follows.
+  return link;
 }
 
 export function describeEnd(finishReason) {
@@ -54,7 +56,9 @@ async function showRequest(requestId) {
       [elements, isFinal] = [describeRequest(request), FINAL_STATUSES.includes(request.status)];
     } catch (error) {
       const hint = error.status === 404 ? " Only the API key that sent a request can read it, until it expires." : "";
-      [elements, isFinal] = [[createElement("p", { class: "error" }, `Error: ${error.message}.${hint}`.replace("..", "."))], true];
+      isFinal = !isTemporary(error);
+      const text = `Error: ${error.message}.${isFinal ? hint : " Retrying."}`;
+      elements = [createElement("p", { class: "error" }, text.replace("..", "."))];
     }
     if (lookupNumber !== lookupCount) return;
     result.replaceChildren(...elements);
