@@ -218,3 +218,18 @@ def test_the_summary_separates_the_waits_before_and_after_the_first_token():
     outcome = Outcome("completed", finished_at=10.0)
     summary = build_report(create_record("request"), encode_timeline(timeline), 21, 0, outcome).summary
     assert "after 3.0 s, with 3.0 s for prefill" in summary and "Other tokens took 100 ms each" in summary
+
+
+@pytest.mark.extended
+@pytest.mark.simulations
+def test_a_prompt_that_arrives_during_an_outage_names_the_lost_stage():
+    with EntryCluster().start() as cluster:
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(5)
+        state = start_request(cluster, max_tokens=4)
+        cluster.world.run_for(5)
+        cluster.start_stage()
+        cluster.wait_until(lambda: state.outcome)
+        report = read_report(cluster)
+        assert "no pipeline was ready, because pipeline/0/stage/1 was lost" in report.summary
+        assert list_spans(report, "admission")[0].cause == "no_pipeline"

@@ -55,6 +55,7 @@ class Timeline(msgspec.Struct, array_like=True):
     omitted_attempt_count: int = 0
     omitted_gap_s: float = 0.0  # After the first token.
     slow_stage: Cause | None = None  # A member of its last pipeline that the planner has found slow.
+    outage: Cause | None = None  # If no pipeline was ready at its start: a lost stage of the most complete one.
 
     def add_attempt(self, attempt: TimedAttempt) -> None:
         self.attempts.append(attempt)

@@ -94,7 +94,11 @@ def _iterate_attempt_spans(timeline: Timeline, prefill: str, end_s: float) -> It
     attempts = timeline.attempts
     if not attempts or attempts[0].reason != "takeover":
         description = "parsing, admission and any wait for a ready pipeline"
-        yield _create_span("admission", 0.0, attempts[0].start_s if attempts else end_s, description)
+        if (outage := timeline.outage) is not None:
+            description = "waiting while no pipeline was ready"
+            if outage.stage is not None:
+                description += f", because pipeline/{outage.pipeline}/stage/{outage.stage} was lost"
+        yield _create_span("admission", 0.0, attempts[0].start_s if attempts else end_s, description, cause=outage)
     for index, attempt in enumerate(attempts):
         start_s, stop_s = attempt.start_s, attempts[index + 1].start_s if index + 1 < len(attempts) else end_s
         token_s = stop_s if attempt.first_token_s is None else attempt.first_token_s

@@ -29,7 +29,7 @@ class RequestHistory:
         """Add what each node has counted since the last call that included it. An outdated item adds nothing."""
         new_events = []
         for node_id, activity in activities.items():
-            counted = self._node_counts[node_id] = self._node_counts.pop(node_id, None) or RequestCounts()
+            counted = self._node_counts[node_id] = self._node_counts.pop(node_id, RequestCounts())
             self.failover_count += max(activity.failover_count - counted.failover_count, 0)
             counted.failover_count = max(activity.failover_count, counted.failover_count)
             known_events = {(event.time, event.predicate): event for event in counted.events}

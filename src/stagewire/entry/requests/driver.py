@@ -379,6 +379,7 @@ class Driver:
         state, timer = self.state, self._stall_timer
         stream = self._table.dispatcher.start_stream(state.record, state.token_ids, checkpoint, timer, self)
         if stream.status == "paused":  # It may be taken over again before the dispatcher's next check.
+            self.timeline.record_outage(self._table.dispatcher.describe_pipelines)
             timer.record_interval(0.0, True)
         return stream
 

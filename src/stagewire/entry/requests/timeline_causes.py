@@ -8,6 +8,7 @@ from stagewire.entry.timeline import Cause
 from stagewire.membership import Membership, MemberStatus
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import Location
+from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import SLOWNESS_TAG, UNAVAILABLE_TAG
 from stagewire.transport.interface import NodeId
 
@@ -49,6 +50,20 @@ def find_failover_cause(membership: Membership, ring: Ring, reason: AttemptReaso
             causes.append(("stage_paused", pause[1]))
     named = (_name_stage(membership, ring, code, node_id) for code, node_id in causes if node_id in ring.location)
     return next(named, None)
+
+
+def find_outage_cause(membership: Membership, pipelines: list[PipelineSummary]) -> Cause | None:
+    """Return None if a pipeline is ready."""
+
+    def list_lost_stages(pipeline: PipelineSummary) -> list[Cause]:
+        records = enumerate(membership.get_member(node_id or "") for node_id in pipeline.stages)
+        lost = (stage for stage, record in records if record is None or record.status is not MemberStatus.ALIVE)
+        return [Cause("no_pipeline", stage=stage, pipeline=pipeline.pipeline) for stage in lost]
+
+    if any(pipeline.ready for pipeline in pipelines):
+        return None
+    causes: list[Cause] = min(map(list_lost_stages, pipelines), key=len, default=[])
+    return causes[0] if causes else Cause("no_pipeline")
 
 
 def find_paused_stage(membership: Membership, ring: Ring, gap_s: float) -> Cause | None:

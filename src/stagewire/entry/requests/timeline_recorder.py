@@ -7,6 +7,7 @@ from stagewire.entry.requests.timeline_causes import (
     Ring,
     explains_gap,
     find_failover_cause,
+    find_outage_cause,
     find_paused_stage,
     find_slow_stage,
 )
@@ -14,6 +15,7 @@ from stagewire.entry.scheduler.stream import Attempt, AttemptReason
 from stagewire.entry.timeline import Cause, Gap, TimedAttempt, Timeline, decode_timeline, encode_timeline
 from stagewire.membership import Membership
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, remove_queueing
+from stagewire.pipeline.summary import PipelineSummary
 
 GAP_FACTOR = 2  # A wait is a gap if it exceeds this many token times by `NOTICEABLE_DELAY_S`.
 # The evidence for a cause arrives after its effect: with the next status, or once membership suspects the node.
@@ -38,6 +40,11 @@ class TimelineRecorder:
 
     def record_acceptance(self) -> None:
         self._timeline.recorded_s, self._encoded = self._get_offset_s(self._clock.now()), b""
+
+    def record_outage(self, describe_pipelines: Callable[[], list[PipelineSummary]]) -> None:
+        """Call it if no pipeline takes the request at once."""
+        if not self._timeline.attempts and self._timeline.outage is None:
+            self._timeline.outage, self._encoded = find_outage_cause(self._membership, describe_pipelines()), b""
 
     def record_takeover(self, silence_s: float, later_count: int) -> None:
         """`silence_s` is the time since the previous driver's last reported token. It had `later_count` more."""
