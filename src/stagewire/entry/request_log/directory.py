@@ -21,6 +21,7 @@ from stagewire.entry.request_log.view_table import ViewTable
 from stagewire.entry.request_log.views import Member, View, choose_members
 from stagewire.errors import UsageError
 from stagewire.membership import MemberRecord, MemberStatus
+from stagewire.membership.awareness import TIMER_TOLERANCE_S
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.transport.interface import Clock, NodeId
 
@@ -54,6 +55,7 @@ class Peer:
     status_asked_at: float = 0.0  # `status` is no older than this.
     started_at: float = 0.0  # Unix seconds, by its own clock.
     discovered_at: float = 0.0  # By this node's monotonic clock.
+    reached_stores: frozenset[StoreId] = frozenset()  # The other stores that answer it.
     is_new: bool = True  # No call for its status has ended yet.
     status_requested: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -97,7 +99,7 @@ class StoreDirectory:
         self.drain_started_at = math.inf
         self.first_contact_at = math.inf  # When another store first answered.
         self._may_return = False
-        self._ticked_at = self._stalled_at = self._changed_at = self._started_at
+        self._ticked_at = self._delayed_at = self._stalled_at = self._changed_at = self._started_at
         self._failure_times: dict[StoreId, float] = {}  # When each store stopped answering or writing.
         self._chosen_members: dict[int, tuple[Member, ...]] = {}
 
@@ -189,12 +191,16 @@ class StoreDirectory:
     def get_stall_allowance_s(self, node_ids: Iterable[NodeId] | None = None) -> float:
         """Return what to add to a timeout on `node_ids`, by default on all responsive peers.
 
-        It is 0 unless this node or one of those reports repeated stalls, so it does not delay a lost node's detection.
+        It is 0 unless one of those reports repeated stalls, or this node's continue, so it does not delay a lost
+        node's detection. `report_failed_call` covers a call during which this node stalls again.
         """
         if node_ids is None:
             node_ids = (peer.node_id for peer in self.responsive_peers.values())
-        records = self._membership.local_record, *filter(None, map(self._membership.get_member, node_ids))
-        return min(2 * max(record.stall_s for record in records), MAX_STALL_ALLOWANCE_S)
+        records = [*filter(None, map(self._membership.get_member, node_ids))]
+        now = self._clock.now()
+        if now - self._delayed_at < CALL_TIMEOUT_S or now - self._ticked_at > TICK_INTERVAL_S + TIMER_TOLERANCE_S:
+            records.append(self._membership.local_record)
+        return min(2 * max((record.stall_s for record in records), default=0.0), MAX_STALL_ALLOWANCE_S)
 
     def get_distance_s(self, peer: Peer) -> float:
         """Return the network's round trip time, which unlike `Peer.round_trip_s` does not grow with the load, or 0."""
@@ -216,7 +222,8 @@ class StoreDirectory:
             peer.status_requested.set()
         views = self._views.list_differing_views(request.shard_digests)
         old_roster = self._old_roster.get_differing_state(request.old_roster_digest)
-        return StatusReply(self.local_peer.status, self.uptime_s, self.local_peer.started_at, views, old_roster)
+        local_peer, reached_stores = self.local_peer, frozenset(self.responsive_peers)
+        return StatusReply(local_peer.status, self.uptime_s, local_peer.started_at, views, old_roster, reached_stores)
 
     def report_failed_call(self, peer: Peer, sent_at: float) -> bool:
         """Return whether it counts. It does not if this node has stalled since, so that the reply may be unread."""
@@ -240,6 +247,8 @@ class StoreDirectory:
 
     def _detect_stall(self) -> None:
         previous, self._ticked_at = self._ticked_at, self._clock.now()
+        if self._ticked_at - previous > TICK_INTERVAL_S + TIMER_TOLERANCE_S:
+            self._delayed_at = self._ticked_at
         if self._ticked_at - previous > CALL_TIMEOUT_S / 2:
             self._stalled_at = self._ticked_at
 
@@ -304,7 +313,7 @@ class StoreDirectory:
         reply = await self._actor.call(peer.log_address, request, StatusReply, self.get_call_timeout_s(peer))
         # The minimum, since a sample includes the peer's queue. The estimate rises slowly if the link slows down.
         peer.round_trip_s = min(self._clock.now() - sent_at, 2 * peer.round_trip_s + 0.02, MAX_ROUND_TRIP_S)
-        store_id, peer.started_at = reply.status.store_id, reply.started_at
+        store_id, peer.started_at, peer.reached_stores = reply.status.store_id, reply.started_at, reply.reached_stores
         self._views.learn_views(reply.views, store_id)
         if reply.old_roster is not None:
             self._old_roster.merge_state(reply.old_roster)
