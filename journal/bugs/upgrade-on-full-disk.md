@@ -1,14 +1,16 @@
-# The first start on a full directory of format 4 exits (open)
+# The first start on a full directory of format 4 exited
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). With 9,000 tombstones on a full disk of 8 MiB, the node exited with
+`database or disk is full`. 0.5.0 serves and erases there.
 
-**How it showed.** With 9,000 tombstones on a full disk of 8 MiB, the node exited with `database or disk is full`. 0.5.0 serves and erases there.
+**Cause.** The migration built two indexes, which can exceed the reserve.
 
-**Cause.** The migration builds two indexes, which can exceed the reserve.
+**What failed.** A first change only named the required space in the error.
 
-**What changed.** The error names the free space that the upgrade needs. Nothing is lost, and 0.5.0 still opens the directory.
+**Fix.** The migration leaves both indexes to the disk probe, which builds them before the store becomes writable. Until then, a scan of the
+group in an older index confirms each absence, so no check is given up.
 
-**Why it is open.** Those indexes confirm every absence, so a node without them would have to scan the table for each lookup, or give
-up that check. Neither was built. Erasing first frees nothing if the rows are tombstones, which only a view change drops.
+**Tests.** `request_log/test_format_4_upgrade.py`.
 
-**Test.** `test_full_disk_of_format_4_names_the_required_space`, and the `xfail` `test_full_disk_of_format_4_opens`.
+**Cost.** While the indexes are missing, a batch with an absent key scans its groups. The directory has format 5 at once, so
+0.5.0 no longer opens it, as after any upgrade.
