@@ -379,6 +379,7 @@ class Driver:
         state, timer = self.state, self._stall_timer
         stream = self._table.dispatcher.start_stream(state.record, state.token_ids, checkpoint, timer, self)
         if stream.status == "paused":  # It may be taken over again before the dispatcher's next check.
+            self.timeline.record_outage(self._table.dispatcher.describe_pipelines)
             timer.record_interval(0.0, True)
         return stream
 
@@ -395,7 +396,9 @@ class Driver:
         if self.proposal is not None and self.phase is Phase.UNCONFIRMED and not self._is_awaiting_read:
             self._end_provisionally(self.proposal)
         elif self.proposal is not None and self.phase is Phase.RECORDED:
-            self._context.actor.spawn_task(self._decide_proposal(self.proposal, delay_s))
+            self._context.actor.spawn_task(
+                self._decide_proposal(self.proposal, delay_s), lambda _: self.release_request()
+            )
 
     async def _decide_proposal(self, proposal: Outcome, delay_s: float) -> None:
         if delay_s:
