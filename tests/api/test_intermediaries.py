@@ -8,7 +8,6 @@ from aiohttp.test_utils import TestServer
 
 from stagewire.client import AsyncClient, StatusError
 from tests.support.http_api import API_KEY, open_proxy_session
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 BODY = b'{"prompt": "Hi", "max_tokens": 2, "stream": true}'
 
@@ -39,7 +38,6 @@ async def test_503_of_a_load_balancer_does_not_rule_out_an_acceptance(text):
     assert len(keys) == 2 and len(set(keys)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only a reset marks an HTTP/1.0 stream as truncated")
 async def test_stream_is_refused_unless_its_framing_shows_a_truncation(api):
     """A hop such as HAProxy turns the reset into a close, which the HTTP/1.0 hop before it takes for the end."""
     reader, writer = await asyncio.open_connection(*api.url.removeprefix("http://").split(":"))
@@ -47,5 +45,4 @@ async def test_stream_is_refused_unless_its_framing_shows_a_truncation(api):
     writer.write(head.encode() + BODY)
     response_head = (await reader.readuntil(b"\r\n\r\n")).lower()
     writer.close()
-    with expect_symptom():
-        assert b"content-length:" in response_head or b"transfer-encoding:" in response_head
+    assert b"content-length:" in response_head or b"transfer-encoding:" in response_head

@@ -254,10 +254,10 @@ def open_http_1_0_stream(url, max_tokens):
 
 
 def test_crash_resets_an_http_1_0_stream():
-    """Such a stream has no chunks, so a reverse proxy would pass a normal close on as a complete response."""
+    """A client that decodes no chunks would take a normal close for the end of a complete response."""
     with create_cluster() as cluster:
         with open_http_1_0_stream(cluster.entries[0].url, 5) as stream:
-            assert stream.read().endswith(b"data: [DONE]\n\n")
+            assert stream.read().endswith(b"data: [DONE]\n\n\r\n0\r\n\r\n")
         with open_http_1_0_stream(cluster.entries[0].url, 512) as stream:
             assert b"id: 1\n" in stream
             cluster.entries[0].process.kill()

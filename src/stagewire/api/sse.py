@@ -1,9 +1,10 @@
-"""Server-sent event frames, and the index at which a stream resumes."""
+"""Server-sent event responses and frames, and the index at which a stream resumes."""
 
 import re
 from collections.abc import Mapping
 
 import msgspec
+from aiohttp import HttpVersion11, hdrs, web
 
 from stagewire.api.errors import InvalidRequestError
 
@@ -24,6 +25,25 @@ KEEP_ALIVE_INTERVAL_S = 5.0
 FAILURE_SEQUENCE_NUMBER = 2_000_000_000
 
 _INDEX_PATTERN = re.compile("-1|[0-9]{1,18}")
+
+
+class ChunkedResponse(web.StreamResponse):
+    """A chunked HTTP/1.1 response, also to an HTTP/1.0 request, which is what nginx sends by default.
+
+    Without chunks, only a TCP reset marks a truncation, and a proxy may turn that into a close. Proxies decode the
+    chunks in either version. A client that does not still reads valid events, if each write has only whole lines: a
+    chunk's size is then an unknown field, and its terminator is an event without data.
+    """
+
+    async def _write_headers(self) -> None:
+        assert self._req is not None
+        writer = self._req.writer
+        if self._req.version < HttpVersion11:
+            self.force_close()
+            self.headers.update({hdrs.TRANSFER_ENCODING: "chunked", hdrs.CONNECTION: "close"})
+            writer.enable_chunking()
+        await writer.write_headers(f"HTTP/1.1 {self.status} {self.reason}", self.headers)
+        writer.send_headers()
 
 
 def render_data_frame(payload: object) -> bytes:

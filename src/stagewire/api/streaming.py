@@ -11,7 +11,7 @@ from stagewire.api.errors import InvalidRequestError
 from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
 from stagewire.api.resume_state import ResumeStateSigner
-from stagewire.api.sse import DIGEST_HEADER, KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
+from stagewire.api.sse import DIGEST_HEADER, KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS, ChunkedResponse
 from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
 
@@ -65,7 +65,6 @@ class SseWriter:
         self._request = request
         self._transport = request.transport
         self._protocol = request.protocol
-        self._is_chunked = request.version >= HttpVersion11
         self._state = state
         self._format = output_format
         self._render_token = output_format.render_token
@@ -79,11 +78,7 @@ class SseWriter:
         self, flush_queue: FlushQueue, digest_header: str, items_frame: bytes = b""
     ) -> web.StreamResponse:
         headers = {**SSE_HEADERS, "X-Request-Id": self._state.record.request_id, DIGEST_HEADER: digest_header}
-        response = web.StreamResponse(headers=headers)
-        if self._is_chunked:
-            response.enable_chunked_encoding()
-        else:
-            response.force_close()
+        response = ChunkedResponse(headers=headers)
         await response.prepare(self._request)
         self._write_frames(items_frame + self._format.render_opening(), monotonic())
         schedule_flush = functools.partial(flush_queue.add_stream, self)
@@ -134,12 +129,12 @@ class SseWriter:
 
     def _write_frames(self, frames: bytes, now: float) -> None:
         if frames and not self._transport.is_closing():
-            self._transport.write(b"%x\r\n%b\r\n" % (len(frames), frames) if self._is_chunked else frames)
+            self._transport.write(b"%x\r\n%b\r\n" % (len(frames), frames))
             self._written_at = now
 
 
 def check_stream_framing(request: web.Request) -> None:
-    """Only a reset marks an HTTP/1.0 body as truncated, and over TLS, nginx takes a reset for the body's end."""
+    """A client that decodes no chunks sees a truncation only as a reset, which TLS libraries can report as a close."""
     if request.version < HttpVersion11 and request.secure:
         message = (
             "A stream over HTTPS requires HTTP/1.1, because a truncated HTTP/1.0 stream can look complete. "

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Iterator, Mapping
 from time import monotonic
 
 import msgspec
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 
 from stagewire.api.authentication import API_KEY_HEADER, REQUEST_ID_PREFIXES, check_local_origin, read_api_key
 from stagewire.api.body_reader import BodyReader
@@ -27,6 +27,7 @@ from stagewire.api.sse import (
     KEEP_ALIVE_FRAME,
     KEEP_ALIVE_INTERVAL_S,
     SSE_HEADERS,
+    ChunkedResponse,
     read_last_event_id,
     render_error_frames,
     render_message_error_frames,
@@ -171,9 +172,7 @@ async def serve_proxy(client: AsyncClient, http_address: str) -> AsyncIterator[L
 
 
 async def _relay_stream(request: web.Request, stream: EventStream) -> web.StreamResponse:
-    response = web.StreamResponse(headers={**SSE_HEADERS, **_select_headers(stream.response_headers)})
-    if request.version < HttpVersion11:
-        response.force_close()  # Only the close ends the body.
+    response = ChunkedResponse(headers={**SSE_HEADERS, **_select_headers(stream.response_headers)})
     await response.prepare(request)
     written_at = monotonic()
 
