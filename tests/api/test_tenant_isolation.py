@@ -20,18 +20,15 @@ from tests.support.transport import wait_until
 pytestmark = pytest.mark.extended
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="shares are divided among keys instead of key names")
 def test_name_with_two_keys_gets_one_share():
     table, capacity = UsageTable(), 90
     for principal, key_name in [("old", "rotating"), ("new", "rotating"), ("only", "single")]:
         record = replace(create_record("request", principal=principal), key_name=key_name)
         table.set_usage(principal, record, Usage(stream_count=capacity))
     shares = table.compute_shares(record, 3 * capacity, capacity)
-    with expect_symptom():
-        assert shares.key_share == pytest.approx(capacity / 2)
+    assert shares.key_share == pytest.approx(capacity / 2)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="bodies that wait for the parser are never refused")
 async def test_backlog_of_one_key_leaves_body_budget_for_another_key(api, monkeypatch):
     padding, backlog_count = " " * 100_000, 4
     may_parse, checked_bodies, split_body = threading.Event(), [], generation_routes.split_body
@@ -60,8 +57,7 @@ async def test_backlog_of_one_key_leaves_body_budget_for_another_key(api, monkey
     may_parse.set()
     first_response, *_, other_response = await asyncio.gather(*tasks)
     assert first_response.status == 200
-    with expect_symptom(match="body_budget_exceeded"):
-        assert other_response.status == 200, await other_response.text()
+    assert other_response.status == 200, await other_response.text()
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each usage report has a counter for every name ever used")

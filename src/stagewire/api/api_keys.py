@@ -15,6 +15,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
+from stagewire.entry.records import UNNAMED_KEY_NAME
 from stagewire.entry.tenancy.key_policy import KeyPolicy
 from stagewire.errors import UsageError
 from stagewire.transport.keys import read_secret_text
@@ -22,7 +23,6 @@ from stagewire.transport.keys import read_secret_text
 API_KEYS_VARIABLE = "STAGEWIRE_API_KEYS"
 CLIENT_KEY_VARIABLE = "STAGEWIRE_API_KEY"
 MIN_API_KEY_CHARACTERS = 16
-UNNAMED_KEY_NAME = "unnamed"
 
 _COMMENT_PATTERN = re.compile(r"(?:^|\s)#.*")
 _KEY_PATTERN = re.compile(r"""[^\x00-\x20\x7f-\U0010ffff#,;"']*""")

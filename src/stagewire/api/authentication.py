@@ -11,12 +11,13 @@ from urllib.parse import urlsplit
 import msgspec
 from aiohttp import web
 
-from stagewire.api.api_keys import UNNAMED_KEY_NAME, ApiKey
+from stagewire.api.api_keys import ApiKey
 from stagewire.api.conversation_ids import read_conversation_headers
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import CacheFields, Endpoint
+from stagewire.api.sender import Sender
 from stagewire.api.trace_context import read_traceparent
-from stagewire.entry.records import format_owner
+from stagewire.entry.records import UNNAMED_KEY_NAME, format_owner, get_tenant
 from stagewire.errors import UsageError
 from stagewire.pipeline.priority import Priority
 
@@ -38,9 +39,11 @@ class Caller:
         self._api_key = _encode_header(api_key.token)
         self.principal = hmac.digest(self._api_key, b"principal", "sha256")[:16].hex()
         self.name = api_key.name
+        self.tenant = get_tenant(self.principal, self.name)
         # Requests belong to the name, so that they outlast a rotation of its key.
         self.owner = self.principal if self.name == UNNAMED_KEY_NAME else format_owner(self.principal, self.name)
         self.weight, self.priority = api_key.policy.weight, Priority.from_name(api_key.policy.priority)
+        self.sender = Sender(self.tenant, self.weight, self.priority)
         self.conversation_ids: frozenset[str] = frozenset()  # From the headers of one request.
         self.traceparent = ""  # Likewise.
         self._is_personal = api_key.is_personal

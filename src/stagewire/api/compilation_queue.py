@@ -24,14 +24,12 @@ class CompilationQueue:
         self._pool = _CompilerPool(MAX_COMPILATIONS_PER_USER, MAX_COMPILATIONS_PER_KEY, MAX_COMPILATIONS)
         self._trial_pool = _CompilerPool(1, 1, 1)  # Keys take turns, and so do the users of a key.
 
-    async def run_compilation(self, principal: str, user: str, compile_grammar: GrammarCompilation) -> str:
+    async def run_compilation(self, tenant: str, user: str, compile_grammar: GrammarCompilation) -> str:
         """A compilation that has started counts against the limits until it ends, also if the call is cancelled."""
-        if self._pool.has_free_compiler(principal, user):
-            return await self._pool.run_job(principal, user, compile_grammar)
-        full = asyncio.create_task(self._pool.run_job(principal, user, compile_grammar))
-        trial = asyncio.create_task(
-            self._trial_pool.run_job(principal, user, lambda: compile_grammar(TRIAL_CPU_TIME_S))
-        )
+        if self._pool.has_free_compiler(tenant, user):
+            return await self._pool.run_job(tenant, user, compile_grammar)
+        full = asyncio.create_task(self._pool.run_job(tenant, user, compile_grammar))
+        trial = asyncio.create_task(self._trial_pool.run_job(tenant, user, lambda: compile_grammar(TRIAL_CPU_TIME_S)))
         try:
             await asyncio.wait([full, trial], return_when=asyncio.FIRST_COMPLETED)
             if not full.done() or isinstance(full.exception(), OverloadedError):
@@ -50,14 +48,14 @@ class _CompilerPool:
         self._executor = ThreadPoolExecutor(max_count, "schema-compiler")
         self._semaphores = weakref.WeakValueDictionary[tuple[str, ...], asyncio.Semaphore]()
 
-    def has_free_compiler(self, principal: str, user: str) -> bool:
-        return not any(semaphore.locked() for semaphore in self._list_semaphores(principal, user))
+    def has_free_compiler(self, tenant: str, user: str) -> bool:
+        return not any(semaphore.locked() for semaphore in self._list_semaphores(tenant, user))
 
-    async def run_job(self, principal: str, user: str, job: Callable[[], str]) -> str:
+    async def run_job(self, tenant: str, user: str, job: Callable[[], str]) -> str:
         with contextlib.ExitStack() as cleanup:
             try:
                 async with asyncio.timeout(QUEUE_TIMEOUT_S):
-                    for semaphore in self._list_semaphores(principal, user):
+                    for semaphore in self._list_semaphores(tenant, user):
                         await semaphore.acquire()
                         cleanup.callback(semaphore.release)
             except TimeoutError:
@@ -73,6 +71,6 @@ class _CompilerPool:
         await asyncio.wait([future])  # Unlike `await future`, this does not cancel it.
         return future.result()
 
-    def _list_semaphores(self, principal: str, user: str) -> list[asyncio.Semaphore]:
-        limits = zip([(principal, user), (principal,), ()], self._limits, strict=True)
+    def _list_semaphores(self, tenant: str, user: str) -> list[asyncio.Semaphore]:
+        limits = zip([(tenant, user), (tenant,), ()], self._limits, strict=True)
         return [self._semaphores.setdefault(owner, asyncio.Semaphore(limit)) for owner, limit in limits]

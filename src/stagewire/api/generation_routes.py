@@ -6,7 +6,6 @@ aiohttp cancels a handler when its client disconnects, so calls that change the 
 import asyncio
 import functools
 import re
-import weakref
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Executor
 from contextlib import suppress
@@ -29,12 +28,15 @@ from stagewire.api.grammar_cache import GrammarCache
 from stagewire.api.item_references import ReferencedItems, resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.message_fields import read_fields
-from stagewire.api.parsing import Endpoint, ParsedRequest, read_cache_fields
+from stagewire.api.parser_queue import ParserQueue
+from stagewire.api.parsing import Endpoint, ParsedRequest, read_cache_fields, read_user
 from stagewire.api.prompt_segments import PromptSegments
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.request_digest import DigestCodec, RequestOrigin
 from stagewire.api.resume_state import ResumeStateCodec, split_body
+from stagewire.api.sender import Sender
+from stagewire.api.service_tiers import read_max_priority
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
 from stagewire.api.submission import create_record
@@ -65,6 +67,7 @@ class _Source(NamedTuple):
     key: str  # The request id without its group.
     is_idempotent: bool
     body: bytes
+    sender: Sender
 
 
 class _Submission(NamedTuple):
@@ -93,8 +96,7 @@ class GenerationRoutes:
         self._authenticator = context.authenticator
         self._quotas = quotas
         self._latency = latency
-        self._parser_executor = parser_executor
-        self._parser_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._parser_queue = ParserQueue(parser_executor)
         self._grammar_cache = GrammarCache(context.segment_store, context.config.entry.retention_s)
         self._body_reader = body_reader
         self._flush_queue = FlushQueue()
@@ -178,12 +180,13 @@ class GenerationRoutes:
         self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
     ) -> _Submission:
         idempotency_key = request.headers.get("Idempotency-Key")
-        async with self._body_reader.read_body(request) as content:
+        async with self._body_reader.read_body(request, caller.sender, is_refusable=not is_resume) as content:
             body, resume_state = split_body(request.headers, content)
-            key = await _run_for_body(
-                body, functools.partial(caller.create_request_id, endpoint, idempotency_key, body)
+            source = await _run_for_body(
+                body, functools.partial(_create_source, caller, endpoint, idempotency_key, body)
             )
-            source = _Source(caller, endpoint, key, bool(idempotency_key), body)
+            key = source.key
+            self._body_reader.set_sender(request, source.sender)
             if not is_resume:
                 is_retry = functools.partial(self._service.has_request, key)
                 await self._context.wait_for_stage_nodes(is_retry if idempotency_key else None)
@@ -241,7 +244,7 @@ class GenerationRoutes:
         if len(source.body) <= SMALL_BODY_BYTES:
             return None
         fields = await self._run_parser(
-            source.caller, lambda: read_cache_fields(read_fields(source.body, source.endpoint))
+            source.sender, lambda: read_cache_fields(read_fields(source.body, source.endpoint))
         )
         scope = source.caller.create_cache_namespace(fields, source.key)
         namespace = await self._cache_generations.resolve_scope(scope, source.key)
@@ -282,7 +285,7 @@ class GenerationRoutes:
         body = await resolve_references(
             source.body,
             lambda response_id: _shield_call(self._service.find_request(response_id, source.caller.owner)),
-            self._parser_executor,
+            self._parser_queue.create_executor(source.sender),
             self._render_queue,
             items,
         )
@@ -293,19 +296,23 @@ class GenerationRoutes:
     ) -> tuple[ParsedRequest, RequestRecord]:
         if segments is not None and is_private_namespace(segments.namespace, source.key):
             segments = None
-        parse_body = functools.partial(create_record, self._context, *source, models, created_at, segments)
+        caller, endpoint, key, is_idempotent, body, sender = source
+        parse_body = functools.partial(
+            create_record, self._context, caller, endpoint, key, is_idempotent, body, models, created_at, segments
+        )
         if len(source.body) <= SMALL_BODY_BYTES and not may_have_schema(source.body):
             parsed, record = parse_body()
         else:
-            parsed, record = await self._run_parser(source.caller, parse_body)
+            parsed, record = await self._run_parser(sender, parse_body)
         if parsed.compile_grammar is not None:
-            grammar = await self._grammar_cache.get_grammar(record.principal, record.fingerprint, parsed)
+            grammar = await self._grammar_cache.get_grammar(
+                record.principal, record.fingerprint, parsed, record.key_name
+            )
             record = replace(record, sampling=replace(record.sampling, grammar=grammar))
         return parsed, record
 
-    async def _run_parser(self, caller: Caller, function: Callable[[], T]) -> T:
-        async with self._parser_locks.setdefault(caller.principal, asyncio.Lock()):  # API keys take turns.
-            return await asyncio.get_running_loop().run_in_executor(self._parser_executor, function)
+    async def _run_parser(self, sender: Sender, function: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._parser_queue.create_executor(sender), function)
 
     async def _get_request(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.find_request(*self._identify_request(request)))
@@ -422,6 +429,15 @@ class GenerationRoutes:
         if not _KEY_PATTERN.fullmatch(parse_request_id(request_id)[0]) or not request_id.startswith(expected_prefix):
             raise ApiError(404, "request_not_found", f"No request has the id {request_id[:64]!r}.")
         return request_id, owner
+
+
+def _create_source(caller: Caller, endpoint: Endpoint, idempotency_key: str | None, body: bytes) -> _Source:
+    sender = caller.sender
+    with suppress(ApiError):  # The parser reports it.
+        fields = read_fields(body, endpoint)
+        sender = sender._replace(priority=min(sender.priority, read_max_priority(fields)), user=read_user(fields))
+    key = caller.create_request_id(endpoint, idempotency_key, body)
+    return _Source(caller, endpoint, key, bool(idempotency_key), body, sender)
 
 
 async def _run_for_body(body: bytes, function: Callable[[], T]) -> T:

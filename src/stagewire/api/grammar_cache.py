@@ -10,6 +10,7 @@ import hashlib
 from stagewire.api.compilation_queue import CompilationQueue
 from stagewire.api.parsing import ParsedRequest
 from stagewire.api.prompt_segments import MIN_LOOKUP_TIMEOUT_S
+from stagewire.entry.records import get_tenant
 from stagewire.entry.request_log.interface import get_lifetime_s
 from stagewire.entry.segment_store import SegmentStore
 
@@ -20,7 +21,7 @@ class GrammarCache:
         self._lifetime_s = get_lifetime_s(retention_s, is_stored=False)
         self._queue = CompilationQueue()
 
-    async def get_grammar(self, principal: str, fingerprint: str, parsed: ParsedRequest) -> str:
+    async def get_grammar(self, principal: str, fingerprint: str, parsed: ParsedRequest, key_name: str = "") -> str:
         """Compile it after a miss. Until then, `parsed.sampling.grammar` is the digest of its source."""
         if (compile_grammar := parsed.compile_grammar) is None:
             return parsed.sampling.grammar
@@ -40,7 +41,8 @@ class GrammarCache:
             return grammar or compile_grammar(*trial_cpu_time_s)
 
         cached = await find_grammar()
-        grammar = cached or await self._queue.run_compilation(principal, parsed.user, find_or_compile)
+        tenant = get_tenant(principal, key_name)
+        grammar = cached or await self._queue.run_compilation(tenant, parsed.user, find_or_compile)
         self._store.store_segments(namespace, {key: None if cached else grammar.encode()}, self._lifetime_s)
         return grammar
 

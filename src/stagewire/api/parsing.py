@@ -149,9 +149,14 @@ def check_fields(fields: RequestFields, endpoint: Endpoint | None, backend: Mode
     return endpoint
 
 
+def read_user(fields: RequestFields) -> str:
+    user: str = fields.read_value("user") or fields.read_value("safety_identifier", "")
+    return user
+
+
 def read_cache_fields(fields: RequestFields) -> CacheFields:
     return CacheFields(
-        user=fields.read_value("user") or fields.read_value("safety_identifier", ""),
+        user=read_user(fields),
         cache_salt=fields.read_value("cache_salt", ""),
         prompt_cache_key=fields.read_value("prompt_cache_key", ""),
         conversation_ids=fields.read_conversation_ids(),

@@ -7,7 +7,6 @@ from typing import ClassVar
 import msgspec
 from aiohttp import web
 
-from stagewire.api.authentication import Caller
 from stagewire.api.body_reader import BodyReader
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ContextLengthError, InvalidRequestError
@@ -15,13 +14,14 @@ from stagewire.api.fields import FIELD_TYPES, Endpoint, FieldTable, RequestField
 from stagewire.api.message_fields import read_fields
 from stagewire.api.parsing import check_fields, check_model_id
 from stagewire.api.prompts import check_text_length, encode_prompt
+from stagewire.api.sender import Sender
 from stagewire.api.token_ids import read_token_ids
 from stagewire.entry.scheduler import ServedModel
 from stagewire.model.chat import ChatTokenizer, is_chat_tokenizer
 
 _COUNTED_CONTEXTS = 2  # Clients count tokens to learn by how much a prompt is too long. This bounds the work.
 
-RunParser = Callable[[Caller, Callable[[], bytes]], Awaitable[bytes]]
+RunParser = Callable[[Sender, Callable[[], bytes]], Awaitable[bytes]]
 
 
 class _TextFields(RequestFields):
@@ -51,9 +51,9 @@ class TokenizerRoutes:
         return [*routes, web.get("/tokenizer_info", self._describe_tokenizer)]
 
     async def _handle_body(self, handler: Callable[[bytes], object], request: web.Request) -> web.Response:
-        caller = self._context.authenticator.identify_caller(request)
-        async with self._body_reader.read_body(request) as body:
-            return web.json_response(body=await self._run_parser(caller, lambda: msgspec.json.encode(handler(body))))
+        sender = self._context.authenticator.identify_caller(request).sender
+        async with self._body_reader.read_body(request, sender, is_refusable=True) as body:
+            return web.json_response(body=await self._run_parser(sender, lambda: msgspec.json.encode(handler(body))))
 
     async def _describe_tokenizer(self, request: web.Request) -> web.Response:
         self._context.authenticator.identify_caller(request)

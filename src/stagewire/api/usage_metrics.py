@@ -6,9 +6,9 @@ from aiohttp import web
 from prometheus_client.core import CounterMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from stagewire.api.api_keys import UNNAMED_KEY_NAME
 from stagewire.api.authentication import get_key_name
 from stagewire.api.metrics import KEY_NAME_LABEL, METRIC_PREFIX
+from stagewire.entry.records import UNNAMED_KEY_NAME
 from stagewire.entry.requests.finish_reporter import FinishedRequest
 
 

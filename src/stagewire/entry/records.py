@@ -14,6 +14,7 @@ from stagewire.pipeline.priority import Priority
 OutcomeStatus = Literal["completed", "failed", "cancelled"]
 ErasureReason = Literal["deleted", "not_stored", "expired", "expired_with_absent_holder"]
 
+UNNAMED_KEY_NAME = "unnamed"
 INVALID_FINGERPRINT = "invalid"  # Of a stored record whose fields have the wrong types.
 
 
@@ -43,6 +44,10 @@ class RequestRecord(msgspec.Struct, frozen=True):
 
     def count_prompt_tokens(self) -> int:
         return len(self.prompt_ids) or self.dropped_prompt_count
+
+    @property
+    def tenant(self) -> str:
+        return get_tenant(self.principal, self.key_name)
 
     @property
     def trace_id(self) -> str | None:
@@ -91,6 +96,11 @@ def load_record(data: bytes) -> RequestRecord:
 def format_owner(principal: str, key_name: str) -> str:
     """Return an owner of the requests of `principal`, and of those of every key named `key_name`."""
     return f"{principal}:{key_name}"
+
+
+def get_tenant(principal: str, key_name: str) -> str:
+    """Return what capacity is divided among: all keys with one name, or one key without a name."""
+    return principal if key_name in ("", UNNAMED_KEY_NAME) else key_name
 
 
 def get_trace_id(traceparent: str) -> str | None:

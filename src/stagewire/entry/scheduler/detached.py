@@ -37,7 +37,7 @@ def abandon_excess(streams: Collection[Stream], record: RequestRecord, usage: Us
     It replaces one request of its user. More than the limit of those had clients at one time, which may all return.
     """
     if usage.get_user_usage(record).detached_count >= (limit := settings.MAX_DETACHED_PER_USER):
-        own = (each for each in streams if (each.record.principal, each.record.user) == (record.principal, record.user))
+        own = (each for each in streams if (each.record.tenant, each.record.user) == (record.tenant, record.user))
         if stream := min(_select_candidates(own, now), key=lambda each: each.detached_since, default=None):
             stream.fail(ABANDONED, f"its user had {limit} unfinished requests without a client")
     if usage.total.detached_count >= (limit := settings.MAX_DETACHED_PER_NODE):
@@ -48,12 +48,12 @@ def abandon_excess(streams: Collection[Stream], record: RequestRecord, usage: Us
 def _select_node_excess(streams: Iterable[Stream], now: float) -> list[Stream]:
     """A request ages in proportion to its key's count and its user's, so a flood does not displace other requests."""
     detached = [stream for stream in streams if stream.is_detached and not stream.is_recently_orphaned(now)]
-    key_counts = Counter(stream.record.principal for stream in detached)
-    user_counts = Counter((stream.record.principal, stream.record.user) for stream in detached)
+    key_counts = Counter(stream.record.tenant for stream in detached)
+    user_counts = Counter((stream.record.tenant, stream.record.user) for stream in detached)
 
     def compute_age(stream: Stream) -> float:
         record = stream.record
-        factor = key_counts[record.principal] * user_counts[record.principal, record.user] / record.weight
+        factor = key_counts[record.tenant] * user_counts[record.tenant, record.user] / record.weight
         return (now - stream.detached_since) * factor
 
     excess = heapq.nlargest(len(detached) + 1 - settings.MAX_DETACHED_PER_NODE, detached, key=compute_age)

@@ -23,7 +23,7 @@ class Usage(NamedTuple):
 
 
 class KeyStreams(msgspec.Struct, array_like=True):
-    principal: str
+    tenant: str
     weight: float
     user_counts: dict[int, int]  # By a hash of the user, which may have 512 characters.
     priority: Priority = Priority.DEFAULT
@@ -63,7 +63,7 @@ class UsageTable:
         self.total = Usage()
         self.stream_counts = [0] * len(Priority)
         self._list_peer_streams = list_peer_streams  # The latest `count_streams` of all other entry nodes.
-        self._classes: list[dict[str, _KeyUsage]] = [{} for _ in Priority]  # Each by principal.
+        self._classes: list[dict[str, _KeyUsage]] = [{} for _ in Priority]  # Each by tenant.
         self._requests: dict[object, Usage] = {}
 
     def set_usage(self, owner: object, record: RequestRecord, usage: Usage) -> None:
@@ -74,7 +74,7 @@ class UsageTable:
         if usage == previous:
             return
         change, keys = usage.add_usage(previous, -1), self._classes[record.priority]
-        key = keys.setdefault(record.principal, _KeyUsage(record.weight))
+        key = keys.setdefault(record.tenant, _KeyUsage(record.weight))
         self.stream_counts[record.priority] += change.stream_count
         self.total, key.total = self.total.add_usage(change, 1), key.total.add_usage(change, 1)
         key.weight = record.weight
@@ -82,12 +82,12 @@ class UsageTable:
         if not any(key.users[record.user]):
             del key.users[record.user]
             if not key.users:
-                del keys[record.principal]
+                del keys[record.tenant]
 
     def get_user_usage(self, record: RequestRecord, priorities: Iterable[Priority] = tuple(Priority)) -> Usage:
         usage = Usage()
         for priority in priorities:
-            if (key := self._classes[priority].get(record.principal)) and record.user in key.users:
+            if (key := self._classes[priority].get(record.tenant)) and record.user in key.users:
                 usage = usage.add_usage(key.users[record.user], 1)
         return usage
 
@@ -113,13 +113,13 @@ class UsageTable:
         counts: defaultdict[str, defaultdict[int, float]] = defaultdict(lambda: defaultdict(float))
         for keys, scale in ((peer_keys, peer_count / max(1, reported_count)), (local_keys, 1.0)):
             for key in keys:
-                weights[key.principal] = key.weight
+                weights[key.tenant] = key.weight
                 for user_hash, count in key.user_counts.items():
-                    counts[key.principal][user_hash] += scale * count
-        user_counts: dict[int, float] = counts.pop(record.principal, {})
+                    counts[key.tenant][user_hash] += scale * count
+        user_counts: dict[int, float] = counts.pop(record.tenant, {})
         key_count, user_count = sum(user_counts.values()), user_counts.pop(_hash_user(record.user), 0.0)
         known_fraction = (local_count + peer_count) / stream_count
-        other_keys = ((sum(users.values()), weights[principal]) for principal, users in counts.items())
+        other_keys = ((sum(users.values()), weights[tenant]) for tenant, users in counts.items())
         key_share = compute_fair_share(capacity * known_fraction, other_keys, record.weight)
         user_share = compute_fair_share(key_share, ((count, 1.0) for count in user_counts.values()))
         return Shares(key_count, user_count, key_share, user_share, known_fraction)
@@ -129,8 +129,8 @@ class UsageTable:
         if not (own_count := self.get_user_usage(record, [record.priority]).waiting_count):
             return 0.0
         keys = self._classes[record.priority]
-        key_count = sum(min(usage.waiting_count, own_count) for usage in keys[record.principal].users.values())
-        other_keys = (key for principal, key in keys.items() if principal != record.principal)
+        key_count = sum(min(usage.waiting_count, own_count) for usage in keys[record.tenant].users.values())
+        other_keys = (key for tenant, key in keys.items() if tenant != record.tenant)
         return key_count + sum(
             min(key.total.waiting_count, key_count * key.weight / record.weight) for key in other_keys
         )
