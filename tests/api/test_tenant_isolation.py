@@ -9,15 +9,13 @@ from msgspec.structs import replace
 
 from stagewire.api import body_reader, generation_routes
 from stagewire.api.api_keys import KeyPolicy
+from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import Outcome
 from stagewire.entry.tenancy.fair_share import Usage, UsageTable
 from tests.api.test_quotas import QuotaCluster
 from tests.support.entry import create_record
 from tests.support.http_api import API_KEY, OTHER_API_KEY
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.transport import wait_until
-
-pytestmark = pytest.mark.extended
 
 
 def test_name_with_two_keys_gets_one_share():
@@ -60,7 +58,6 @@ async def test_backlog_of_one_key_leaves_body_budget_for_another_key(api, monkey
     assert other_response.status == 200, await other_response.text()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each usage report has a counter for every name ever used")
 async def test_usage_report_does_not_grow_with_idle_key_names():
     cluster = QuotaCluster()
     policies = {f"name-{index}": KeyPolicy(max_streams=4, max_tokens_per_minute=10_000) for index in range(300)}
@@ -79,5 +76,30 @@ async def test_usage_report_does_not_grow_with_idle_key_names():
         return report_bytes
 
     initial_bytes, final_bytes = await measure_report_bytes(["name-0"]), await measure_report_bytes(policies)
-    with expect_symptom():
-        assert final_bytes <= 2 * initial_bytes
+    assert final_bytes <= 2 * initial_bytes
+    cluster.advance_time(1)
+    assert list(cluster._reports[0].usages) == ["name-0"]  # The periodic report.
+
+
+async def test_report_of_a_request_omits_the_running_requests_of_other_names():
+    cluster = QuotaCluster()
+    for _, quotas in cluster._nodes:
+        quotas._get_policies = lambda: {name: KeyPolicy(max_streams=1) for name in ("team", "b", "c")}
+    for key_name in ("team", "b", "c"):
+        await cluster.submit_request(0, key_name=key_name)
+    assert list(cluster._reports[0].usages) == ["c"]
+    with pytest.raises(OverloadedError):
+        await cluster.submit_request(1)
+
+
+async def test_peer_is_charged_the_whole_first_request_after_each_idle_period():
+    cluster = QuotaCluster(max_tokens_per_minute=60)
+    for _ in range(3):
+        state = await cluster.submit_request(0)
+        state.append_tokens([1] * 90)
+        state.set_outcome(Outcome("completed"))
+        with pytest.raises(OverloadedError) as raised:
+            await cluster.submit_request(1)
+        assert raised.value.retry_after_s == pytest.approx(41)
+        for _ in range(100):
+            cluster.advance_time(1)

@@ -74,7 +74,7 @@ class Topic(Generic[T]):
 
 
 class PeerExchange(Actor):
-    """A report may be lost, so each must be a complete state and not a difference from the previous one."""
+    """A report may be lost, so each periodic one must be a complete state, and not a difference."""
 
     message_types = (PeerReport,)
 

@@ -5,14 +5,12 @@ is charged its prompt and its tokens so far. While it has a client, or runs in t
 and a bounded reserve of output. Each node refunds only its own charges, and those of a peer that has gone.
 """
 
+import itertools
 import math
-from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic
-
-import msgspec
 
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord, get_key_name
@@ -26,30 +24,24 @@ from stagewire.entry.tenancy.abandonment import (
 from stagewire.entry.tenancy.key_policy import KeyPolicy
 from stagewire.entry.tenancy.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
 from stagewire.entry.tenancy.request_service import ActiveRequest, RecordBuilder, RequestService, RequestT
+from stagewire.entry.tenancy.usage_reports import NameUsage, PeerUsages, UsageReport
 from stagewire.entry.token_range import ClientTokens
 from stagewire.pipeline.messages import count_reserved_tokens
-from stagewire.transport.interface import Clock, NodeId
+from stagewire.transport.interface import Clock
 
 _MINUTE_S = 60.0
 _TAKEOVER_REPORT_DELAY_S = 0.01  # The resumes after the loss of an entry node share one report.
+_COUNTER_RETENTION_S = 4 * REPORT_TIMEOUT_S  # Each peer has seen a counter's last value by then, or has expired it.
 
 
-class UsageReport(msgspec.Struct, frozen=True):
-    """One entry node's usage by key name, for names that have a limit."""
+@dataclass
+class _Counter:
+    """What this node has charged to one name, and the requests of that name that it has ended."""
 
-    stream_ids: dict[str, list[str]]  # Request ids.
-    charged_token_counts: dict[str, int]  # Since the node started, less its refunds.
-    unused_token_counts: dict[str, int] = {}  # Charged, and not yet generated.
-    ended_ids: list[str] = []  # Of requests that it ended recently, which their driver may not know yet.
-    detached_requests: dict[str, list[DetachedRequest]] = {}
-    abandoned_ids: list[str] = []  # For their drivers to end. If the report is lost, the next submission repeats them.
-
-    def release_streams(self) -> "UsageReport":
-        """Return the report without its streams, and with their unused tokens refunded."""
-        counts = {
-            name: count - self.unused_token_counts.get(name, 0) for name, count in self.charged_token_counts.items()
-        }
-        return msgspec.structs.replace(self, stream_ids={}, charged_token_counts=counts, unused_token_counts={})
+    counter_id: int
+    used_at: float = 0.0
+    token_count: int = 0
+    end_times: dict[str, float] = field(default_factory=dict)  # By request id.
 
 
 @dataclass
@@ -94,12 +86,12 @@ class Quotas(Generic[RequestT]):
         self._buckets: dict[str, _TokenBucket] = {}
         self._charges: dict[str, _Charge] = {}  # By request id, for names that have a limit.
         self._clients = service.attached_clients
-        self._abandoned_ids: list[str] = []  # For the next report.
-        self._is_report_scheduled = False
-        self._charged_token_counts: Counter[str] = Counter()
-        self._peer_reports: dict[NodeId, UsageReport] = {}  # Their charges are already in the buckets.
-        self._end_times: dict[str, float] = {}  # By request id, for `UsageReport.ended_ids`.
+        self._counters: dict[str, _Counter] = {}  # By name, for those in recent use.
+        self._counter_ids = itertools.count()
+        self._takeover_names: set[str] = set()  # For the report that is scheduled.
+        self._next_report: UsageReport | None = None  # Replaces the complete report during `_send_report`.
         self._topic = exchange.register_topic("usage", UsageReport, self._build_report)
+        self._peer_usages = PeerUsages(self._topic, self._debit_bucket)
         self._topic.subscribers.append(self._handle_peer_report)
         service.subscribe_finished(self._record_end)
 
@@ -112,7 +104,7 @@ class Quotas(Generic[RequestT]):
             charge = self._charges.get(request_id)
             if charge and charge.record.belongs_to(owner) and not self._clients.has_client(charge.record):
                 charge.detached_at = self._clock.get_unix_time()
-                self._topic.send_report()  # The client's next request may reach a peer before the periodic report.
+                self._send_report({charge.record.key_name})  # The client's next request may reach a peer at once.
 
     async def submit_request(self, record: RequestRecord, *, is_idempotent: bool) -> RequestT:
         """Submit `record` to the service. If it is new and its key is at a limit, raise `OverloadedError`."""
@@ -140,7 +132,7 @@ class Quotas(Generic[RequestT]):
                     self._charge_tokens(record.key_name, -len(record.prompt_ids) - charge.output_count)
                     del self._charges[record.request_id]
             if charge and (state is None or not self._clients.has_client(record)):
-                self._topic.send_report()
+                self._send_report({record.key_name})
 
     async def resume_request(
         self,
@@ -162,16 +154,13 @@ class Quotas(Generic[RequestT]):
         """The previous driver stops counting the request before this node's periodic report would."""
 
         def send_report() -> None:
-            self._is_report_scheduled = False
-            self._topic.send_report()
+            names, self._takeover_names = self._takeover_names, set()
+            self._send_report(names)
 
-        if (
-            state.outcome is None
-            and self._get_policy(state.record.key_name).has_limit
-            and not self._is_report_scheduled
-        ):
-            self._is_report_scheduled = True
-            self._clock.call_later(_TAKEOVER_REPORT_DELAY_S, send_report)
+        if state.outcome is None and self._get_policy(state.record.key_name).has_limit:
+            if not self._takeover_names:
+                self._clock.call_later(_TAKEOVER_REPORT_DELAY_S, send_report)
+            self._takeover_names.add(state.record.key_name)
 
     def _admit_request(self, record: RequestRecord) -> None:
         name, policy = record.key_name, self._get_policy(record.key_name)
@@ -193,16 +182,15 @@ class Quotas(Generic[RequestT]):
                 raise OverloadedError("rate_limit_exceeded", message, wait_s)
         self._charge_tokens(name, len(record.prompt_ids))
         self._charges[record.request_id] = _Charge(record, 0)
-        self._topic.send_report()
+        self._send_report({name})
 
     def _collect_other_requests(self, record: RequestRecord) -> tuple[int, list[DetachedRequest]]:
         """Return the stream count and the requests without a client of the name of `record`, over all entry nodes."""
         name = record.key_name
-        stream_ids = set(self._update_charges().get(name, ()))
-        stream_ids.update(*(report.stream_ids.get(name, ()) for report in self._peer_reports.values()))
-        excluded_ids = self._collect_ended_ids() | {record.request_id}
-        tables = [*(report.detached_requests for report in self._peer_reports.values()), self._list_detached_requests()]
-        items = [item for table in tables for item in table.get(name, ())]
+        usages = [*self._update_usages({name}).values(), *self._peer_usages.list_usages(name)]
+        stream_ids = {request_id for usage in usages for request_id in usage.stream_ids}
+        excluded_ids = self._collect_ended_ids(name) | {record.request_id}
+        items = [item for usage in reversed(usages) for item in usage.detached_requests]
         # A peer reports a request as detached until its resume here has taken it over.
         stream_ids.update(
             item.request_id for item in items if name in map(get_key_name, self._clients.get_owners(item.request_id))
@@ -214,17 +202,12 @@ class Quotas(Generic[RequestT]):
         }
         return len(stream_ids - excluded_ids), list(detached.values())
 
-    def _list_detached_requests(self) -> dict[str, list[DetachedRequest]]:
-        detached: dict[str, list[DetachedRequest]] = {}
-        for request_id, charge in self._charges.items():
-            record = charge.record
-            if not record.is_background and not self._clients.has_client(record):
-                reserved_count = count_reserved_tokens(charge.generated_count, record.sampling.max_tokens)
-                remaining_count = reserved_count - charge.output_count
-                is_exempt = charge.state is None or self._service.is_recently_orphaned(request_id)
-                item = DetachedRequest(charge.detached_at or record.created_at, request_id, remaining_count, is_exempt)
-                detached.setdefault(record.key_name, []).append(item)
-        return detached
+    def _describe_detached_request(self, charge: _Charge) -> DetachedRequest:
+        record = charge.record
+        reserved_count = count_reserved_tokens(charge.generated_count, record.sampling.max_tokens)
+        is_exempt = charge.state is None or self._service.is_recently_orphaned(record.request_id)
+        detached_at = charge.detached_at or record.created_at
+        return DetachedRequest(detached_at, record.request_id, reserved_count - charge.output_count, is_exempt)
 
     def _abandon_oldest(self, record: RequestRecord) -> None:
         """Make room for `record`, which has just been accepted."""
@@ -242,8 +225,7 @@ class Quotas(Generic[RequestT]):
         excess_count = stream_count + 1 + len(detached) - UNFINISHED_LIMIT_FACTOR * (policy.max_streams or math.inf)
         excess_tokens = used_tokens - UNFINISHED_LIMIT_FACTOR * (policy.max_tokens_per_minute or math.inf)
         if request_ids := select_abandoned_ids(detached, excess_count, excess_tokens):
-            self._abandoned_ids = request_ids
-            self._topic.send_report()
+            self._send_report({record.key_name}, request_ids)
             self._abandon_requests(request_ids)
 
     def _abandon_requests(self, request_ids: list[str]) -> None:
@@ -252,46 +234,66 @@ class Quotas(Generic[RequestT]):
                 self._service.abandon_request(request_id, ABANDONED_MESSAGE)
 
     def _record_end(self, state: ActiveRequest) -> None:
-        if self._get_policy(state.record.key_name).has_limit:
-            self._end_times[state.record.request_id] = self._clock.now()
-            self._topic.send_report()
+        if self._get_policy(name := state.record.key_name).has_limit:
+            self._use_counter(name).end_times[state.record.request_id] = self._clock.now()
+            self._send_report({name})
 
     def _handle_peer_report(self, report: UsageReport) -> None:
         """Refund at once the accepted requests that the peer has ended."""
+        self._peer_usages.apply_reports()
         self._abandon_requests(report.abandoned_ids)
-        if any(charge and charge.state for charge in map(self._charges.get, report.ended_ids)):
-            self._topic.send_report()
+        charges = (self._charges.get(request_id) for usage in report.usages.values() for request_id in usage.ended_ids)
+        if names := {charge.record.key_name for charge in charges if charge and charge.state}:
+            self._send_report(names)
 
-    def _collect_ended_ids(self) -> set[str]:
-        return set(self._end_times).union(*(report.ended_ids for report in self._peer_reports.values()))
+    def _collect_ended_ids(self, name: str) -> set[str]:
+        own_ids = self._counters[name].end_times if name in self._counters else ()
+        return set(own_ids).union(*(usage.ended_ids for usage in self._peer_usages.list_usages(name)))
 
-    def _update_charges(self) -> dict[str, list[str]]:
-        """Charge and refund what has changed since the last call. Return the streams that each name holds here."""
-        self._apply_peer_reports()
-        ended_ids = self._collect_ended_ids()
+    def _update_usages(self, names: set[str]) -> dict[str, NameUsage]:
+        """Charge and refund what has changed for `names`, and return their usage on this node."""
+        self._peer_usages.apply_reports()
+        ended_ids = {request_id for name in names for request_id in self._collect_ended_ids(name)}
         active_states = {
             state.record.request_id: state
             for state in self._service.list_active_states()
-            if state.outcome is None and state.record.request_id not in ended_ids
+            if state.record.key_name in names and state.outcome is None and state.record.request_id not in ended_ids
         }
         for request_id, state in active_states.items():
             if self._get_policy(state.record.key_name).has_limit:  # It has no charge yet if it was taken over.
                 self._charges.setdefault(request_id, _Charge(state.record, len(state.token_ids))).state = state
-        stream_ids: dict[str, list[str]] = {}
-        for request_id, charge in list(self._charges.items()):
-            record, output_count = charge.record, charge.generated_count
-            if charge.state is not None and request_id not in active_states:
-                del self._charges[request_id]
-            elif record.is_background or self._clients.has_client(record):
-                stream_ids.setdefault(record.key_name, []).append(request_id)
+        usages = {name: NameUsage(0) for name in names}
+        for charge in [charge for charge in self._charges.values() if charge.record.key_name in names]:
+            record, output_count, usage = charge.record, charge.generated_count, usages[charge.record.key_name]
+            is_active = charge.state is None or record.request_id in active_states
+            if is_stream := is_active and (record.is_background or self._clients.has_client(record)):
+                usage.stream_ids.append(record.request_id)
                 output_count = count_reserved_tokens(output_count, record.sampling.max_tokens)
+            self._use_counter(record.key_name)
             self._charge_tokens(record.key_name, output_count - charge.output_count)
             charge.output_count = output_count
-        return stream_ids
+            usage.unused_token_count += output_count - charge.generated_count
+            if not is_active:
+                del self._charges[record.request_id]
+            elif not is_stream:
+                usage.detached_requests.append(self._describe_detached_request(charge))
+        usages = {name: usage for name, usage in usages.items() if name in self._counters}
+        for name, usage in usages.items():
+            counter = self._counters[name]
+            usage.counter_id, usage.charged_token_count = counter.counter_id, counter.token_count
+            usage.ended_ids = list(counter.end_times)
+        return usages
+
+    def _use_counter(self, name: str) -> _Counter:
+        """Return the counter of `name`, which then stays for `_COUNTER_RETENTION_S`."""
+        if (counter := self._counters.get(name)) is None:
+            counter = self._counters[name] = _Counter(next(self._counter_ids))
+        counter.used_at = self._clock.now()
+        return counter
 
     def _charge_tokens(self, name: str, token_count: int) -> None:
         if token_count:
-            self._charged_token_counts[name] += token_count
+            self._use_counter(name).token_count += token_count
             self._debit_bucket(name, token_count)
 
     def _debit_bucket(self, name: str, token_count: int) -> float:
@@ -302,35 +304,23 @@ class Quotas(Generic[RequestT]):
         bucket.add_tokens(token_count, limit, self._clock.now())
         return bucket.used_tokens
 
-    def _apply_peer_reports(self) -> None:
-        """Of a peer's first report, only the tokens that it may refund count. The age of the rest is unknown."""
-        previous_reports, self._peer_reports = self._peer_reports, self._topic.get_peer_reports()
-        for node_id in self._topic.disconnected_ids:  # If it has crashed, its clients are retrying.
-            self._peer_reports[node_id] = self._peer_reports[node_id].release_streams()
-        for node_id, report in self._peer_reports.items():
-            if node_id not in previous_reports:
-                for name, token_count in report.unused_token_counts.items():
-                    self._debit_bucket(name, token_count)
-            previous_counts = previous_reports.pop(node_id, report).charged_token_counts
-            for name, token_count in report.charged_token_counts.items():
-                if new_token_count := token_count - previous_counts.get(name, 0):
-                    self._debit_bucket(name, new_token_count)
-        for report in previous_reports.values():  # The nodes that take over its requests charge those again.
-            for name, token_count in report.unused_token_counts.items():
-                self._debit_bucket(name, -token_count)
+    def _send_report(self, names: set[str], abandoned_ids: Sequence[str] = ()) -> None:
+        self._next_report = UsageReport(self._update_usages(names), False, list(abandoned_ids))
+        self._topic.send_report()
 
     def _build_report(self) -> UsageReport:
-        oldest_time = self._clock.now() - REPORT_TIMEOUT_S
-        self._end_times = {request_id: time for request_id, time in self._end_times.items() if time > oldest_time}
-        stream_ids = self._update_charges()
-        unused_counts: Counter[str] = Counter()
-        for charge in self._charges.values():
-            unused_counts[charge.record.key_name] += charge.output_count - charge.generated_count
-        abandoned_ids, self._abandoned_ids = self._abandoned_ids, []
-        token_counts = dict(self._charged_token_counts), dict(unused_counts)
-        return UsageReport(
-            stream_ids, *token_counts, list(self._end_times), self._list_detached_requests(), abandoned_ids
-        )
+        """Return the report of `_send_report`, or else a complete one."""
+        report, self._next_report = self._next_report, None
+        if report is not None:
+            return report
+        now, names = self._clock.now(), {state.record.key_name for state in self._service.list_active_states()}
+        names = {name for name in names if self._get_policy(name).has_limit}
+        names.update(charge.record.key_name for charge in self._charges.values())
+        for name, counter in list(self._counters.items()):
+            counter.end_times = {key: time for key, time in counter.end_times.items() if now - time < REPORT_TIMEOUT_S}
+            if name not in names and now - counter.used_at > _COUNTER_RETENTION_S:
+                del self._counters[name]
+        return UsageReport(self._update_usages(names.union(self._counters)), True)
 
     def _get_policy(self, name: str) -> KeyPolicy:
         return self._get_policies().get(name) or KeyPolicy()
