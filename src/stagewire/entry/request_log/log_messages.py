@@ -124,6 +124,12 @@ class FetchRows(Operation):
         return self.expected_bytes
 
 
+class ListRequests(Operation):
+    """List one page of the rows after `after_key`, without their bodies. The reply is empty after the last page."""
+
+    after_key: str
+
+
 class Reply(msgspec.Struct, tag=True, array_like=True, gc=False):
     @property
     def byte_count(self) -> int:
@@ -180,7 +186,7 @@ class SummariesReply(Reply):
 
 
 RegisterOperation = ReadRegister | Prepare | Accept | Publish
-AnyOperation = RegisterOperation | Vote | StageRows | ListRows | FetchRows
+AnyOperation = RegisterOperation | Vote | StageRows | ListRows | FetchRows | ListRequests
 AnyReply = Done | Rejection | RegisterReply | RowsReply | VoteReply | SummariesReply
 
 
@@ -231,6 +237,7 @@ class StatusReply(Message, tag="log_status_reply"):
     started_at: float  # Unix seconds.
     views: list[TimedView]  # Of the shards whose digests differ.
     old_roster: RosterState | None  # If its digest differs.
+    reached_stores: frozenset[StoreId] = frozenset()  # The other stores that answer the sender.
 
 
 class AbsentMember(msgspec.Struct, frozen=True, array_like=True, gc=False):
