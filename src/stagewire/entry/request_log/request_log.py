@@ -386,9 +386,17 @@ class RequestLog:
         """Return the value that `key` had at `start`, or an empty `value_type` if it was missing or damaged."""
         return self.context.store.pop_metadata(key, value_type)
 
+    def list_metadata_keys(self, prefix: str) -> list[str]:
+        """Return the keys with `prefix` that `pop_metadata` has a value for."""
+        return self.context.store.list_metadata_keys(prefix)
+
     async def write_metadata(self, key: str, value: object) -> None:
         """Save `value` in this store only. None deletes it, also on a full disk. Raise `DiskError` on a failure."""
         await self.context.store.write_metadata(key, value)
+
+    async def update_metadata(self, values: dict[str, object], deleted_keys: list[str]) -> None:
+        """Change this store only, atomically. Without `values`, it works on a full disk. Raises `DiskError`."""
+        await self.context.store.update_metadata(values, deleted_keys)
 
     async def truncate_wal(self) -> None:
         """Remove the earlier values of the metadata from this store's files. Raise `DiskError` on a failure."""

@@ -236,13 +236,23 @@ class Store:
                 self._environment.log.write_event("request_log_metadata_damaged", key=key)
         return value_type()
 
+    def list_metadata_keys(self, prefix: str) -> list[str]:
+        return [key for key in self._initial_metadata if isinstance(key, str) and key.startswith(prefix)]
+
     async def write_metadata(self, key: str, value: object) -> None:
-        if value is None:
+        await (self.update_metadata({}, [key]) if value is None else self.update_metadata({key: value}, []))
+
+    async def update_metadata(self, values: dict[str, object], deleted_keys: list[str]) -> None:
+        encoded_values = _encode_values(values)
+
+        def update_rows(connection: sqlite3.Connection) -> None:
+            for key in deleted_keys:
+                log_schema.delete_metadata(connection, key)
+            log_schema.write_metadata(connection, encoded_values)
+
+        if not values:
             await self.prepare_transaction()
-            await self.run_transaction(partial(log_schema.delete_metadata, key=key))
-        else:
-            values = _encode_values({key: value})
-            await self.run_transaction(partial(log_schema.write_metadata, values=values), 0.0)
+        await self.run_transaction(update_rows, 0.0 if values else ERASURE_RESERVE_FRACTION)
 
     async def save_time(self) -> None:
         """It also shows whether an idle disk still works."""
