@@ -9,12 +9,10 @@ from stagewire.entry.request_log import log_schema
 from stagewire.model import synthetic
 from stagewire.testing.simulation.cluster import SMALL_CONFIG
 from tests.support.entry import EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = [pytest.mark.extended, pytest.mark.simulations]
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each save writes all logprobs of all running requests")
 def test_logprobs_of_a_running_request_are_not_rewritten_at_each_save(monkeypatch):
     write_metadata, written_sizes = log_schema.write_metadata, []
     sample_token = synthetic._sample_token  # It computes no logprobs.
@@ -31,5 +29,4 @@ def test_logprobs_of_a_running_request_are_not_rewritten_at_each_save(monkeypatc
         cluster.world.run_for(20)
         logprob_bytes = len(msgspec.msgpack.encode(state.logprobs))
         assert state.outcome is None and logprob_bytes > 100 * len(state.token_ids) > 0
-        with expect_symptom():
-            assert sum(written_sizes) / len(cluster.entries) <= 3 * logprob_bytes
+        assert sum(written_sizes) / len(cluster.entries) <= 3 * logprob_bytes

@@ -24,7 +24,7 @@ from stagewire.entry.requests.context import TICK_INTERVAL_S, RequestContext
 from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.driver_table import DriverTable
 from stagewire.entry.requests.follower import HEARTBEAT_INTERVAL_S, Follower
-from stagewire.entry.requests.follower_table import RANK_DELAY_S, FollowerTable, SavedProgress
+from stagewire.entry.requests.follower_table import RANK_DELAY_S, FollowerTable
 from stagewire.entry.requests.messages import (
     REQUEST_ACTOR_ID,
     CancelRequest,
@@ -37,13 +37,13 @@ from stagewire.entry.requests.messages import (
     split_batch,
 )
 from stagewire.entry.requests.progress_query import KnownProgress
+from stagewire.entry.requests.progress_store import ProgressStore
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.scheduler import Dispatcher
 from stagewire.entry.stall_timer import advance_checkpoint
 from stagewire.entry.token_range import TokenRange
 
 SAVE_INTERVAL_S = 1.0
-PROGRESS_KEY = "progress"
 
 
 class RequestActor(Actor):
@@ -71,15 +71,13 @@ class RequestActor(Actor):
         self._drivers, self._followers = self.driver_table.drivers, self.follower_table.followers
         self._state_factory = state_factory
         self._clock = self.context.clock
-        self._has_saved_progress = True
-        self._saved_ids: set[str] = set()  # Of the requests whose tokens the saved progress may have.
+        self._progress_store = ProgressStore(log, self.follower_table.build_saved_progress)
         self._has_saved_deleted_tokens = False
 
     def start(self) -> None:
         """Call it directly after `RequestLog.start`."""
-        saved = self.log.pop_metadata(PROGRESS_KEY, dict[str, SavedProgress])
-        self._saved_ids = set(saved)
-        self._has_saved_deleted_tokens = not self._saved_ids.issubset(self.log.unfinished_ids)
+        saved = self._progress_store.load_progress()
+        self._has_saved_deleted_tokens = not self._progress_store.saved_ids.issubset(self.log.unfinished_ids)
         for request_id in self.log.unfinished_ids:
             self.follower_table.restore_follower(request_id, saved.get(request_id))
         self.log.subscribe(self._handle_row_change)
@@ -168,23 +166,10 @@ class RequestActor(Actor):
     async def save_progress(self) -> None:
         """The saved tokens of a request are gone within `SAVE_INTERVAL_S` of its end, also on a full disk."""
         must_truncate, self._has_saved_deleted_tokens = self._has_saved_deleted_tokens, False
-        await self._write_progress()
+        await self._progress_store.write_progress()
         if must_truncate:  # The truncation for the tombstone may have copied those tokens into the database file.
             with suppress(DiskError):
                 await self.log.truncate_wal()
-
-    async def _write_progress(self) -> None:
-        if saved := self.follower_table.build_saved_progress():
-            with suppress(DiskError):
-                self._has_saved_progress = True
-                self._saved_ids.update(saved)
-                await self.log.write_metadata(PROGRESS_KEY, saved)
-                self._saved_ids = set(saved)
-                return
-        if self._has_saved_progress:
-            with suppress(DiskError):
-                await self.log.write_metadata(PROGRESS_KEY, None)
-                self._has_saved_progress, self._saved_ids = False, set()
 
     async def _save_periodically(self) -> None:
         while True:
@@ -197,7 +182,8 @@ class RequestActor(Actor):
         elif change.request.status == "running":
             self.follower_table.add_follower(change.request_id)
         else:
-            self._has_saved_deleted_tokens |= change.request.is_deleted and change.request_id in self._saved_ids
+            is_saved = change.request_id in self._progress_store.saved_ids
+            self._has_saved_deleted_tokens |= change.request.is_deleted and is_saved
             if driver := self._drivers.get(change.request_id):
                 driver.handle_stored_request(change.request)
             if (follower := self._followers.pop(change.request_id, None)) and len(follower.drivers) > 1:
