@@ -15,6 +15,7 @@ from stagewire.api.api_keys import ApiKey
 from stagewire.api.conversation_ids import read_conversation_headers
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import CacheFields, Endpoint
+from stagewire.api.response_budget import READER_KEY
 from stagewire.api.sender import Sender
 from stagewire.api.trace_context import read_traceparent
 from stagewire.entry.records import UNNAMED_KEY_NAME, format_owner, get_tenant
@@ -101,7 +102,7 @@ class Authenticator:
         if caller is None:
             message = "The API key is missing or invalid. Send `Authorization: Bearer KEY`, or `x-api-key: KEY`."
             raise ApiError(401, "invalid_api_key", message, headers={"WWW-Authenticate": "Bearer"})
-        request[_KEY_NAME] = caller.name
+        request[_KEY_NAME], request[READER_KEY] = caller.name, (caller.tenant, "")
         conversation_ids, traceparent = read_conversation_headers(request.headers), read_traceparent(request.headers)
         if conversation_ids or traceparent:
             caller = copy.copy(caller)

@@ -93,6 +93,14 @@ class HttpConnection(web.RequestHandler):
                 return
         super().data_received(data)
 
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        result = await super().finish_response(request, resp, start_time)
+        if isinstance(resp, web.Response):
+            resp.body = None  # aiohttp keeps a connection's last response until the next one.
+        return result
+
     def start_request(self, request: web.Request) -> None:
         """If a close would mark the end of the response, as in HTTP/1.0, a crash must reset the connection."""
         self._set_reset_on_close(request.version < HttpVersion11)

@@ -34,11 +34,12 @@ from stagewire.api.prompt_segments import PromptSegments
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.request_digest import DigestCodec, RequestOrigin
+from stagewire.api.response_budget import IS_ACCEPTED_KEY, READER_KEY, SMALL_RESPONSE_BYTES, ResponseBudget
 from stagewire.api.resume_state import ResumeStateCodec, split_body
 from stagewire.api.sender import Sender
 from stagewire.api.service_tiers import read_max_priority
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
-from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
+from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, estimate_state_bytes, wait_for_outcome
 from stagewire.api.submission import create_record
 from stagewire.api.tokenizer_routes import TokenizerRoutes
 from stagewire.entry.errors import EntryError, OverloadedError, UnavailableError
@@ -90,6 +91,7 @@ class GenerationRoutes:
         latency: LatencyMetrics,
         parser_executor: Executor,
         body_reader: BodyReader,
+        response_budget: ResponseBudget,
     ) -> None:
         self._context = context
         self._service = context.service
@@ -99,6 +101,7 @@ class GenerationRoutes:
         self._parser_queue = ParserQueue(parser_executor)
         self._grammar_cache = GrammarCache(context.segment_store, context.config.entry.retention_s)
         self._body_reader = body_reader
+        self._response_budget = response_budget
         self._flush_queue = FlushQueue()
         self._render_queue = RenderQueue()
         self._cache_generations = CacheGenerations(context.exchange, context.service.log)
@@ -146,10 +149,12 @@ class GenerationRoutes:
                     request, request_id, caller.owner, last_event_id, rebuild_record, tokens, acceptance
                 )
             else:
+                request[READER_KEY] = record.tenant, record.user
+                self._response_budget.check_room(request)
                 record = replace(record, is_key_best_effort=True) if is_best_effort else record
                 state = await _shield_call(self._accept_request(record, is_idempotent, segments))
         del submission, record, rebuild_record, segments, tokens  # They hold the prompt and the body.
-        request_id = state.record.request_id
+        request_id, request[IS_ACCEPTED_KEY] = state.record.request_id, not is_resume or state.outcome is None
         with self._quotas.attach_client(request_id, caller.owner):
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
             if is_streaming:
@@ -161,7 +166,7 @@ class GenerationRoutes:
                     raise ApiError(
                         503, *get_error(outcome), headers=headers, extra_fields=get_provisional_fields(state)
                     )
-            return _create_response(state, await self._build_result(state))
+            return _create_response(request, state, await self._build_result(state))
 
     async def _accept_request(
         self, record: RequestRecord, is_idempotent: bool, segments: PromptSegments | None
@@ -316,11 +321,11 @@ class GenerationRoutes:
 
     async def _get_request(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(state, describe_request(state))
+        return _create_response(request, state, describe_request(state))
 
     async def _cancel_request(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
-        return _create_response(state, describe_request(state))
+        return _create_response(request, state, describe_request(state))
 
     async def _delete_request(self, object_name: str, request: web.Request) -> web.Response:
         request_id, owner = self._identify_request(request)
@@ -337,11 +342,11 @@ class GenerationRoutes:
         if request.query.get("stream", "").lower() in ("true", "1"):
             return await self._resume_stream(request)
         state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(state, await self._build_result(state))
+        return _create_response(request, state, await self._build_result(state))
 
     async def _cancel_response(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
-        return _create_response(state, await self._build_result(state))
+        return _create_response(request, state, await self._build_result(state))
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, owner = self._identify_request(request)
@@ -408,8 +413,13 @@ class GenerationRoutes:
         output_format = create_format(state, last_event_id, starting_after)
         if last_event_id is not None:
             await self._render_queue.prepare_tokens(output_format, min(last_event_id + 1, len(state.texts)))
+        request[READER_KEY] = state.record.tenant, state.record.user
+        is_running_resume = state.outcome is None and (last_event_id is not None or starting_after >= 0)
+        is_large = estimate_state_bytes(state) > SMALL_RESPONSE_BYTES
+        if is_large and not (is_running_resume or request.get(IS_ACCEPTED_KEY)):
+            self._response_budget.check_room(request)
         signer = self._resume_codec.create_signer(request.headers, state)
-        writer = SseWriter(request, state, output_format, last_event_id, timer, signer)
+        writer = SseWriter(request, state, output_format, last_event_id, timer, signer, self._response_budget)
         items_frame = signer.render_items_frame(items) if signer else b""
         return await writer.send_response(self._flush_queue, self._digest_codec.encode_header(state), items_frame)
 
@@ -460,6 +470,7 @@ async def _shield_call(call: Awaitable[T]) -> T:
     return result
 
 
-def _create_response(state: RequestState, payload: object) -> web.Response:
+def _create_response(request: web.Request, state: RequestState, payload: object) -> web.Response:
+    request[READER_KEY] = state.record.tenant, state.record.user
     headers = {"X-Request-Id": state.record.request_id}
     return web.json_response(body=msgspec.json.encode(payload), headers=headers)

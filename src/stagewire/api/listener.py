@@ -9,13 +9,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from time import monotonic
 from typing import cast
 
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from stagewire.api.body_reader import ReadPacer
 from stagewire.api.certificate import ServerCertificate
 from stagewire.api.connection import HEAD_TIMEOUT_S, READ_BUFFER_BYTES, BoundedReadProtocol, HttpConnection
 from stagewire.api.errors import ApiError
+from stagewire.api.response_budget import IS_ACCEPTED_KEY, SMALL_RESPONSE_BYTES, ResponseBudget, write_slices
 from stagewire.api.sockets import open_listening_socket
 
 MAX_CONNECTIONS = 8192
@@ -139,6 +140,21 @@ def _render_error(
     return web.Response(status=error.status, body=error.render_body(request.path), headers=headers)
 
 
+async def _send_large_body(request: web.Request, response: web.Response, budget: ResponseBudget) -> None:
+    """Send `response` within `budget`, unless it is small."""
+    body = response.body
+    if not isinstance(body, bytes) or len(body) <= SMALL_RESPONSE_BYTES or request.method == hdrs.METH_HEAD:
+        return
+    response.body = None
+    if not request.get(IS_ACCEPTED_KEY):
+        budget.check_room(request)
+    response.headers[hdrs.CONTENT_LENGTH] = str(len(body))
+    with budget.hold_bytes(request, len(body)):
+        await response.prepare(request)
+        request.writer.send_headers()
+        await write_slices(request, body)
+
+
 async def _forbid_caching(request: web.Request, response: web.StreamResponse) -> None:
     """A shared cache would serve one key's response to other callers, and after a DELETE."""
     response.headers.setdefault("Cache-Control", "no-store")
@@ -153,6 +169,7 @@ async def serve_routes(
     certificate: ServerCertificate | None = None,
     observe_response: ResponseObserver | None = None,
     observe_error: ErrorObserver | None = None,
+    response_budget: ResponseBudget | None = None,
 ) -> AsyncIterator[Listener]:
     """Serve until the block exits. `translate_error` maps exceptions other than `ApiError`."""
     pacer = ReadPacer()
@@ -163,6 +180,10 @@ async def serve_routes(
         connection.start_request(request)
         try:
             response = await handler(request)
+            if response_budget is not None and isinstance(response, web.Response):
+                if not listener.is_accepting:
+                    response.force_close()
+                await _send_large_body(request, response, response_budget)
         except asyncio.CancelledError:
             connection.abort_connection()
             raise

@@ -18,6 +18,7 @@ from stagewire.api.listener import Listener, serve_routes
 from stagewire.api.metrics import PROCESS_REGISTRY
 from stagewire.api.node_routes import NodeRoutes
 from stagewire.api.refusal_log import RefusalLog
+from stagewire.api.response_budget import ResponseBudget
 from stagewire.api.sockets import is_loopback_address
 from stagewire.api.tracing import export_traces
 from stagewire.api.usage_metrics import UsageMetrics
@@ -54,8 +55,9 @@ async def serve_api(
             PROCESS_REGISTRY.register(collector)
             cleanup.callback(PROCESS_REGISTRY.unregister, collector)
         body_reader = BodyReader(node_routes.reporter.sampler.record_refusal)
+        response_budget = ResponseBudget()
         routes = [
-            *GenerationRoutes(context, quotas, latency, parser_executor, body_reader).list_routes(),
+            *GenerationRoutes(context, quotas, latency, parser_executor, body_reader, response_budget).list_routes(),
             *node_routes.list_routes(),
         ]
         async with serve_routes(
@@ -65,6 +67,7 @@ async def serve_api(
             certificate=certificate,
             observe_response=usage.count_response,
             observe_error=RefusalLog(environment).record_refusal,
+            response_budget=response_budget,
         ) as listener:
             yield listener
 

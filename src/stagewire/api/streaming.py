@@ -2,6 +2,8 @@
 
 import asyncio
 import functools
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from itertools import starmap
 from time import monotonic
 
@@ -10,12 +12,16 @@ from aiohttp import HttpVersion11, web
 from stagewire.api.errors import InvalidRequestError
 from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
+from stagewire.api.response_budget import SMALL_RESPONSE_BYTES, ResponseBudget, write_slices
 from stagewire.api.resume_state import ResumeStateSigner
 from stagewire.api.sse import DIGEST_HEADER, KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS, ChunkedResponse
 from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
 
 MAX_TOKENS_PER_WRITE = 128
+_TOKEN_BYTES = 128  # An id, a text and their list elements.
+_PROMPT_TOKEN_BYTES = 40
+_PRESENTATION_COPY_COUNT = 3  # Encoded, decoded, and in a format's result.
 
 
 class RequestDetachedError(ConnectionError):
@@ -59,6 +65,7 @@ class SseWriter:
         last_event_id: int | None,
         timer: RequestTimer,
         signer: ResumeStateSigner | None,
+        budget: ResponseBudget,
     ) -> None:
         if request.transport is None:
             raise ConnectionResetError("The client disconnected")
@@ -71,6 +78,8 @@ class SseWriter:
         self._cursor = StreamCursor(state, last_event_id)
         self._timer = timer
         self._signer = signer
+        self._budget = budget
+        self._update_held_bytes: Callable[[], None] | None = None  # While the handler waits for the reader.
         self._wakeup = asyncio.Event()
         self._written_at = monotonic()
 
@@ -80,15 +89,34 @@ class SseWriter:
         headers = {**SSE_HEADERS, "X-Request-Id": self._state.record.request_id, DIGEST_HEADER: digest_header}
         response = ChunkedResponse(headers=headers)
         await response.prepare(self._request)
-        self._write_frames(items_frame + self._format.render_opening(), monotonic())
         schedule_flush = functools.partial(flush_queue.add_stream, self)
         self._state.subscribe(schedule_flush)
         try:
+            await self._send_chunk(_encode_chunk(items_frame + self._format.render_opening()))
             outcome = await self._stream_until_outcome()
         finally:
             self._state.unsubscribe(schedule_flush)
-        await response.write_eof(self._format.render_ending(outcome))
+        ending = self._format.render_ending(outcome)
+        if len(ending) > SMALL_RESPONSE_BYTES:
+            chunk, ending = _encode_chunk(ending), b""
+            await self._send_chunk(chunk)
+        with self._wait_for_reader(len(ending)):
+            await response.write_eof(ending)
         return response
+
+    async def _send_chunk(self, chunk: bytes) -> None:
+        with self._wait_for_reader(len(chunk)):
+            await write_slices(self._request, chunk)
+
+    @contextmanager
+    def _wait_for_reader(self, byte_count: int) -> Iterator[None]:
+        """Write no token during the block. Count `byte_count` and the request's growing state against the budget."""
+        with self._budget.hold_bytes(self._request, byte_count + estimate_state_bytes(self._state)) as set_byte_count:
+            self._update_held_bytes = lambda: set_byte_count(byte_count + estimate_state_bytes(self._state))
+            try:
+                yield
+            finally:
+                self._update_held_bytes = None
 
     async def _stream_until_outcome(self) -> Outcome:
         loop = asyncio.get_running_loop()
@@ -98,7 +126,8 @@ class SseWriter:
             if self._state.is_detached and self._state.outcome is None:
                 raise RequestDetachedError
             if self._protocol.writing_paused:
-                await self._request.writer.drain()
+                with self._wait_for_reader(self._transport.get_write_buffer_size()):
+                    await self._request.writer.drain()
             elif self._has_unsent_tokens():
                 await asyncio.sleep(0)  # Other streams run between the writes of a long backlog.
             elif self._state.outcome is not None:
@@ -115,7 +144,9 @@ class SseWriter:
     def flush_tokens(self) -> None:
         now = monotonic()
         self._timer.record_progress(now)
-        if not self._protocol.writing_paused:
+        if self._update_held_bytes is not None:
+            self._update_held_bytes()
+        elif not self._protocol.writing_paused:
             tokens = self._cursor.read_tokens(MAX_TOKENS_PER_WRITE)
             frames = b"".join(starmap(self._render_token, tokens))
             if frames and self._signer is not None:
@@ -129,8 +160,19 @@ class SseWriter:
 
     def _write_frames(self, frames: bytes, now: float) -> None:
         if frames and not self._transport.is_closing():
-            self._transport.write(b"%x\r\n%b\r\n" % (len(frames), frames))
+            self._transport.write(_encode_chunk(frames))
             self._written_at = now
+
+
+def _encode_chunk(frames: bytes) -> bytes:
+    return b"%x\r\n%b\r\n" % (len(frames), frames) if frames else b""
+
+
+def estimate_state_bytes(state: RequestState) -> int:
+    """Return the memory that a stream keeps alive. The prompt of an unfinished request has a limit of its own."""
+    record, token_bytes = state.record, _TOKEN_BYTES + (len(state.logprobs[-1]) if state.logprobs else 0)
+    prompt_bytes = _PROMPT_TOKEN_BYTES * len(record.prompt_ids) if state.outcome else 0
+    return _PRESENTATION_COPY_COUNT * len(record.presentation) + token_bytes * len(state.token_ids) + prompt_bytes
 
 
 def check_stream_framing(request: web.Request) -> None:
