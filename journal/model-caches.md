@@ -18,11 +18,9 @@ script damages the cache or makes it stale.
 | Commit of a revision | Repository, revision | Until the Hub answers otherwise; without `revision`, until deleted | No checksum. Another commit or list of optional files gives another fingerprint. | Yes |
 | Chunks of a partial download | None: a file without a name | One load | A peer's checksums | Yes |
 | Tokenized segments, in an entry node's memory | SHA-256 of the cache namespace, the fingerprint and the text | The request's retention, a DELETE, or 256 MiB | The namespace separates API keys, and a DELETE retires it | Read |
-| The tokenizers library's words, in memory | A word's text | The process, up to a fixed count | A pure function of the word | Read |
 
 What remains:
 
 - A file is taken as unchanged if its inode, size and both times are. A read-only image that fixes all four, mounted at
   the same path beside a persistent user cache, defeats that.
-- The library's cache of words is shared by all API keys, and a DELETE does not clear it. It has no order or owner, and
-  a hit saves only one word's merges. We did not measure whether a client can detect that.
+- The tokenizers library's cache of words [is now off](bugs/shared-word-cache.md).

@@ -11,7 +11,7 @@ import msgspec
 from tokenizers import Tokenizer
 
 from stagewire.model.chat import InputError, SegmentCache
-from stagewire.model.llama.vocabulary import describe_encoder, is_control_token
+from stagewire.model.llama.vocabulary import describe_encoder, disable_word_cache, is_control_token
 
 MAX_MARK_COUNT = 2**17  # In one chat. Inserting a mark holds the GIL.
 # The keys and the fixed values of messages and tools, which a template compares or builds its own control tokens from.
@@ -50,6 +50,7 @@ class ChatEncoder:
             if not token["normalized"]:
                 self._separators.add(token["content"])
         self._encoder = Tokenizer.from_str(msgspec.json.encode({**document, "post_processor": None}).decode())
+        disable_word_cache(self._encoder)
         # The library numbers added tokens anew, after the vocabulary.
         self._original_ids = {
             self._encoder.token_to_id(item["content"]): item["id"] for item in document["added_tokens"]

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator
 
 import msgspec
-from tokenizers import AddedToken, Tokenizer
+from tokenizers import AddedToken, Tokenizer, models
 
 from stagewire.errors import UsageError
 from stagewire.model.chat import JsonObject
@@ -69,7 +69,14 @@ def load_encoder(files: ModelFiles) -> Tokenizer:
         raise UsageError(f"cannot load the tokenizer of the model {files.name!r}: {error}") from error
     encoder.no_truncation()
     encoder.no_padding()
+    disable_word_cache(encoder)
     return encoder
+
+
+def disable_word_cache(encoder: Tokenizer) -> None:
+    """All callers would share it, and the time of a request would show whether another one had the same rare words."""
+    if isinstance(encoder.model, models.BPE | models.Unigram):
+        encoder.model._resize_cache(0)
 
 
 def is_control_token(added_token: JsonObject) -> bool:
