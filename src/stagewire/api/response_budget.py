@@ -71,4 +71,5 @@ async def write_slices(request: web.Request, data: bytes) -> None:
 
 
 def _get_reader(request: web.Request) -> tuple[str, str]:
-    return request.get(READER_KEY, ("", ""))
+    reader: tuple[str, str] = request.get(READER_KEY, ("", ""))
+    return reader
