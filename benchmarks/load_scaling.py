@@ -49,7 +49,7 @@ def measure_costs(cluster, unit_count):
 
 def measure_closed_streams(stream_count):
     """Cost of a second, after `stream_count` users have closed their streams."""
-    config = replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=20))
+    config = replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=0.02, batch_delay_ms=100, prefill_delay_ms=0))
     with EntryCluster(config=config).start() as cluster:
         sampling, closed_count = SamplingParams(max_tokens=4000, ignore_eos=True), 0
         while closed_count < stream_count:

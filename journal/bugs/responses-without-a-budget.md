@@ -15,9 +15,13 @@ fetch one response. A temporary file would put deleted content on a disk.
 **Twins.** A stream of a stored response held three times as much. Over TLS, uvloop takes one write of any size without pausing, so
 nothing could have counted it. Large writes now go out in slices of 64 KiB.
 
+**The first fix was incomplete.** 2,000 simultaneous GETs still took 1.7 GiB at the peak, because a response counts only once it exists.
+A key name now has 32 lookups at a time, and the peak is 130 to 165 MiB. A plain semaphore would let one unavailable group block all reads of
+its callers, so a lookup stops counting after 0.25 s. Resumes and cancels never wait.
+
 **Result.** On real processes, the two cases take 19 and 53 MiB.
 
 **Tests.** `tests/api/test_response_memory.py`, which also runs a real node under `RLIMIT_DATA`.
 
-**Cost.** Callers of one key that send no `user` share one third. The answers of accepted prompts count but are never refused, and a response
-counts only after its lookup, so a burst of either can exceed the budget for a while. The kernel's socket buffers are outside it.
+**Cost.** Callers of one key that send no `user` share one third. Over links slower than 0.25 s, a name reads at most 128 requests a second on one node.
+The answers of accepted prompts count but are never refused. A burst of cancels or resumes of large requests is not limited. The kernel's socket buffers are outside it.

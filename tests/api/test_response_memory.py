@@ -15,10 +15,11 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
-from stagewire.api import response_budget
+from stagewire.api import lookup_limiter, response_budget
 from stagewire.api.certificate import ServerCertificate
 from tests.support.certificates import write_certificate
 from tests.support.http_api import API_KEY, OTHER_API_KEY, create_cluster, create_session, serve_scripted_api
+from tests.support.transport import wait_until
 
 CONNECTION_COUNT = 20
 RESPONSE_BYTES = 200_000
@@ -103,3 +104,25 @@ def test_entry_node_serves_slow_readers_under_a_memory_cap(query):
         limit_bytes = psutil.Process(entry.process.pid).memory_info().data + response_budget.RESPONSE_BUDGET_BYTES
         resource.prlimit(entry.process.pid, resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
         check_slow_readers(port, query, 900)
+
+
+@pytest.mark.parametrize(("slow_lookup_s", "expected_count"), [(60, 2), (0.01, 6)])
+async def test_lookups_of_one_key_are_limited_unless_they_are_slow(api, monkeypatch, slow_lookup_s, expected_count):
+    monkeypatch.setattr(lookup_limiter, "MAX_CONCURRENT_LOOKUPS", 2)
+    monkeypatch.setattr(lookup_limiter, "SLOW_LOOKUP_S", slow_lookup_s)
+    slow_path, other_path = (f"/v1/responses/resp_{digit * 32}" for digit in "01")
+    find_request, may_return, request_ids = api.service.find_request, asyncio.Event(), []
+
+    async def find_slowly(request_id, owner):
+        if request_id in slow_path:
+            request_ids.append(request_id)
+            await may_return.wait()
+        return await find_request(request_id, owner)
+
+    monkeypatch.setattr(api.service, "find_request", find_slowly)
+    tasks = [asyncio.ensure_future(api.session.get(slow_path)) for _ in range(6)]
+    await wait_until(lambda: len(request_ids) >= expected_count)
+    assert (await api.session.get(other_path, headers={"Authorization": f"Bearer {OTHER_API_KEY}"})).status == 404
+    assert len(request_ids) == expected_count
+    may_return.set()
+    assert [response.status for response in await asyncio.gather(*tasks)] == [404] * 6

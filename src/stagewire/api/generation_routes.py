@@ -27,6 +27,7 @@ from stagewire.api.formats.interface import OutputFormat, get_error, get_provisi
 from stagewire.api.grammar_cache import GrammarCache
 from stagewire.api.item_references import ReferencedItems, resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
+from stagewire.api.lookup_limiter import LookupLimiter
 from stagewire.api.message_fields import read_fields
 from stagewire.api.parser_queue import ParserQueue
 from stagewire.api.parsing import Endpoint, ParsedRequest, read_cache_fields, read_user
@@ -102,6 +103,7 @@ class GenerationRoutes:
         self._grammar_cache = GrammarCache(context.segment_store, context.config.entry.retention_s)
         self._body_reader = body_reader
         self._response_budget = response_budget
+        self._lookup_limiter = LookupLimiter()
         self._flush_queue = FlushQueue()
         self._render_queue = RenderQueue()
         self._cache_generations = CacheGenerations(context.exchange, context.service.log)
@@ -320,8 +322,15 @@ class GenerationRoutes:
         return await asyncio.get_running_loop().run_in_executor(self._parser_queue.create_executor(sender), function)
 
     async def _get_request(self, request: web.Request) -> web.Response:
-        state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(request, state, describe_request(state))
+        return await self._read_request(request, is_result=False)
+
+    async def _read_request(self, request: web.Request, *, is_result: bool) -> web.Response:
+        request_id, owner = self._identify_request(request)
+        async with self._lookup_limiter.hold_slot(request[READER_KEY][0]) as end_lookup:
+            state = await _shield_call(self._service.find_request(request_id, owner))
+            end_lookup()
+            payload = await self._build_result(state) if is_result else describe_request(state)
+            return _create_response(request, state, payload)
 
     async def _cancel_request(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
@@ -341,8 +350,7 @@ class GenerationRoutes:
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         if request.query.get("stream", "").lower() in ("true", "1"):
             return await self._resume_stream(request)
-        state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(request, state, await self._build_result(state))
+        return await self._read_request(request, is_result=True)
 
     async def _cancel_response(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
@@ -366,7 +374,10 @@ class GenerationRoutes:
             if token_index is None:  # -1 stands for a client that has events, but whose token count is unknown.
                 is_ahead = is_event_unknown(await self._parse_output(state), starting_after)
                 token_index = len(state.texts) if is_ahead else -1
-        if is_resume:
+        if token_index is None and starting_after < 0:  # It reads the whole answer. A resume waits for no other call.
+            async with self._lookup_limiter.hold_slot(request[READER_KEY][0]):
+                state = await self._resume_request(request, request_id, owner, None)
+        elif is_resume:
             state = await self._resume_request(request, request_id, owner, token_index)
         elif state.status not in ("failed", "cancelled"):
             message = (
