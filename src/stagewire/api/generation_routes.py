@@ -6,7 +6,6 @@ aiohttp cancels a handler when its client disconnects, so calls that change the 
 import asyncio
 import functools
 import re
-import weakref
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Executor
 from contextlib import suppress
@@ -28,15 +27,20 @@ from stagewire.api.formats.interface import OutputFormat, get_error, get_provisi
 from stagewire.api.grammar_cache import GrammarCache
 from stagewire.api.item_references import ReferencedItems, resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
+from stagewire.api.lookup_limiter import LookupLimiter
 from stagewire.api.message_fields import read_fields
-from stagewire.api.parsing import Endpoint, ParsedRequest, read_cache_fields
+from stagewire.api.parser_queue import ParserQueue
+from stagewire.api.parsing import Endpoint, ParsedRequest, read_cache_fields, read_user
 from stagewire.api.prompt_segments import PromptSegments
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.request_digest import DigestCodec, RequestOrigin
+from stagewire.api.response_budget import IS_ACCEPTED_KEY, READER_KEY, SMALL_RESPONSE_BYTES, ResponseBudget
 from stagewire.api.resume_state import ResumeStateCodec, split_body
+from stagewire.api.sender import Sender
+from stagewire.api.service_tiers import read_max_priority
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
-from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
+from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, estimate_state_bytes, wait_for_outcome
 from stagewire.api.submission import create_record
 from stagewire.api.tokenizer_routes import TokenizerRoutes
 from stagewire.entry.errors import EntryError, OverloadedError, UnavailableError
@@ -65,6 +69,7 @@ class _Source(NamedTuple):
     key: str  # The request id without its group.
     is_idempotent: bool
     body: bytes
+    sender: Sender
 
 
 class _Submission(NamedTuple):
@@ -87,16 +92,18 @@ class GenerationRoutes:
         latency: LatencyMetrics,
         parser_executor: Executor,
         body_reader: BodyReader,
+        response_budget: ResponseBudget,
     ) -> None:
         self._context = context
         self._service = context.service
         self._authenticator = context.authenticator
         self._quotas = quotas
         self._latency = latency
-        self._parser_executor = parser_executor
-        self._parser_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._parser_queue = ParserQueue(parser_executor)
         self._grammar_cache = GrammarCache(context.segment_store, context.config.entry.retention_s)
         self._body_reader = body_reader
+        self._response_budget = response_budget
+        self._lookup_limiter = LookupLimiter()
         self._flush_queue = FlushQueue()
         self._render_queue = RenderQueue()
         self._cache_generations = CacheGenerations(context.exchange, context.service.log)
@@ -144,10 +151,12 @@ class GenerationRoutes:
                     request, request_id, caller.owner, last_event_id, rebuild_record, tokens, acceptance
                 )
             else:
+                request[READER_KEY] = record.tenant, record.user
+                self._response_budget.check_room(request)
                 record = replace(record, is_key_best_effort=True) if is_best_effort else record
                 state = await _shield_call(self._accept_request(record, is_idempotent, segments))
         del submission, record, rebuild_record, segments, tokens  # They hold the prompt and the body.
-        request_id = state.record.request_id
+        request_id, request[IS_ACCEPTED_KEY] = state.record.request_id, not is_resume or state.outcome is None
         with self._quotas.attach_client(request_id, caller.owner):
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
             if is_streaming:
@@ -159,7 +168,7 @@ class GenerationRoutes:
                     raise ApiError(
                         503, *get_error(outcome), headers=headers, extra_fields=get_provisional_fields(state)
                     )
-            return _create_response(state, await self._build_result(state))
+            return _create_response(request, state, await self._build_result(state))
 
     async def _accept_request(
         self, record: RequestRecord, is_idempotent: bool, segments: PromptSegments | None
@@ -178,12 +187,13 @@ class GenerationRoutes:
         self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
     ) -> _Submission:
         idempotency_key = request.headers.get("Idempotency-Key")
-        async with self._body_reader.read_body(request) as content:
+        async with self._body_reader.read_body(request, caller.sender, is_refusable=not is_resume) as content:
             body, resume_state = split_body(request.headers, content)
-            key = await _run_for_body(
-                body, functools.partial(caller.create_request_id, endpoint, idempotency_key, body)
+            source = await _run_for_body(
+                body, functools.partial(_create_source, caller, endpoint, idempotency_key, body)
             )
-            source = _Source(caller, endpoint, key, bool(idempotency_key), body)
+            key = source.key
+            self._body_reader.set_sender(request, source.sender)
             if not is_resume:
                 is_retry = functools.partial(self._service.has_request, key)
                 await self._context.wait_for_stage_nodes(is_retry if idempotency_key else None)
@@ -241,7 +251,7 @@ class GenerationRoutes:
         if len(source.body) <= SMALL_BODY_BYTES:
             return None
         fields = await self._run_parser(
-            source.caller, lambda: read_cache_fields(read_fields(source.body, source.endpoint))
+            source.sender, lambda: read_cache_fields(read_fields(source.body, source.endpoint))
         )
         scope = source.caller.create_cache_namespace(fields, source.key)
         namespace = await self._cache_generations.resolve_scope(scope, source.key)
@@ -282,7 +292,7 @@ class GenerationRoutes:
         body = await resolve_references(
             source.body,
             lambda response_id: _shield_call(self._service.find_request(response_id, source.caller.owner)),
-            self._parser_executor,
+            self._parser_queue.create_executor(source.sender),
             self._render_queue,
             items,
         )
@@ -293,27 +303,38 @@ class GenerationRoutes:
     ) -> tuple[ParsedRequest, RequestRecord]:
         if segments is not None and is_private_namespace(segments.namespace, source.key):
             segments = None
-        parse_body = functools.partial(create_record, self._context, *source, models, created_at, segments)
+        caller, endpoint, key, is_idempotent, body, sender = source
+        parse_body = functools.partial(
+            create_record, self._context, caller, endpoint, key, is_idempotent, body, models, created_at, segments
+        )
         if len(source.body) <= SMALL_BODY_BYTES and not may_have_schema(source.body):
             parsed, record = parse_body()
         else:
-            parsed, record = await self._run_parser(source.caller, parse_body)
+            parsed, record = await self._run_parser(sender, parse_body)
         if parsed.compile_grammar is not None:
-            grammar = await self._grammar_cache.get_grammar(record.principal, record.fingerprint, parsed)
+            grammar = await self._grammar_cache.get_grammar(
+                record.principal, record.fingerprint, parsed, record.key_name
+            )
             record = replace(record, sampling=replace(record.sampling, grammar=grammar))
         return parsed, record
 
-    async def _run_parser(self, caller: Caller, function: Callable[[], T]) -> T:
-        async with self._parser_locks.setdefault(caller.principal, asyncio.Lock()):  # API keys take turns.
-            return await asyncio.get_running_loop().run_in_executor(self._parser_executor, function)
+    async def _run_parser(self, sender: Sender, function: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._parser_queue.create_executor(sender), function)
 
     async def _get_request(self, request: web.Request) -> web.Response:
-        state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(state, describe_request(state))
+        return await self._read_request(request, is_result=False)
+
+    async def _read_request(self, request: web.Request, *, is_result: bool) -> web.Response:
+        request_id, owner = self._identify_request(request)
+        async with self._lookup_limiter.hold_slot(request[READER_KEY][0]) as end_lookup:
+            state = await _shield_call(self._service.find_request(request_id, owner))
+            end_lookup()
+            payload = await self._build_result(state) if is_result else describe_request(state)
+            return _create_response(request, state, payload)
 
     async def _cancel_request(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
-        return _create_response(state, describe_request(state))
+        return _create_response(request, state, describe_request(state))
 
     async def _delete_request(self, object_name: str, request: web.Request) -> web.Response:
         request_id, owner = self._identify_request(request)
@@ -329,12 +350,11 @@ class GenerationRoutes:
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         if request.query.get("stream", "").lower() in ("true", "1"):
             return await self._resume_stream(request)
-        state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(state, await self._build_result(state))
+        return await self._read_request(request, is_result=True)
 
     async def _cancel_response(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
-        return _create_response(state, await self._build_result(state))
+        return _create_response(request, state, await self._build_result(state))
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, owner = self._identify_request(request)
@@ -354,7 +374,10 @@ class GenerationRoutes:
             if token_index is None:  # -1 stands for a client that has events, but whose token count is unknown.
                 is_ahead = is_event_unknown(await self._parse_output(state), starting_after)
                 token_index = len(state.texts) if is_ahead else -1
-        if is_resume:
+        if token_index is None and starting_after < 0:  # It reads the whole answer. A resume waits for no other call.
+            async with self._lookup_limiter.hold_slot(request[READER_KEY][0]):
+                state = await self._resume_request(request, request_id, owner, None)
+        elif is_resume:
             state = await self._resume_request(request, request_id, owner, token_index)
         elif state.status not in ("failed", "cancelled"):
             message = (
@@ -401,8 +424,13 @@ class GenerationRoutes:
         output_format = create_format(state, last_event_id, starting_after)
         if last_event_id is not None:
             await self._render_queue.prepare_tokens(output_format, min(last_event_id + 1, len(state.texts)))
+        request[READER_KEY] = state.record.tenant, state.record.user
+        is_running_resume = state.outcome is None and (last_event_id is not None or starting_after >= 0)
+        is_large = estimate_state_bytes(state) > SMALL_RESPONSE_BYTES
+        if is_large and not (is_running_resume or request.get(IS_ACCEPTED_KEY)):
+            self._response_budget.check_room(request)
         signer = self._resume_codec.create_signer(request.headers, state)
-        writer = SseWriter(request, state, output_format, last_event_id, timer, signer)
+        writer = SseWriter(request, state, output_format, last_event_id, timer, signer, self._response_budget)
         items_frame = signer.render_items_frame(items) if signer else b""
         return await writer.send_response(self._flush_queue, self._digest_codec.encode_header(state), items_frame)
 
@@ -422,6 +450,15 @@ class GenerationRoutes:
         if not _KEY_PATTERN.fullmatch(parse_request_id(request_id)[0]) or not request_id.startswith(expected_prefix):
             raise ApiError(404, "request_not_found", f"No request has the id {request_id[:64]!r}.")
         return request_id, owner
+
+
+def _create_source(caller: Caller, endpoint: Endpoint, idempotency_key: str | None, body: bytes) -> _Source:
+    sender = caller.sender
+    with suppress(ApiError):  # The parser reports it.
+        fields = read_fields(body, endpoint)
+        sender = sender._replace(priority=min(sender.priority, read_max_priority(fields)), user=read_user(fields))
+    key = caller.create_request_id(endpoint, idempotency_key, body)
+    return _Source(caller, endpoint, key, bool(idempotency_key), body, sender)
 
 
 async def _run_for_body(body: bytes, function: Callable[[], T]) -> T:
@@ -444,6 +481,7 @@ async def _shield_call(call: Awaitable[T]) -> T:
     return result
 
 
-def _create_response(state: RequestState, payload: object) -> web.Response:
+def _create_response(request: web.Request, state: RequestState, payload: object) -> web.Response:
+    request[READER_KEY] = state.record.tenant, state.record.user
     headers = {"X-Request-Id": state.record.request_id}
     return web.json_response(body=msgspec.json.encode(payload), headers=headers)
