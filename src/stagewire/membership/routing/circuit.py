@@ -67,6 +67,9 @@ class Circuit:
     def get_buffered_bytes(self) -> int:
         return self._queued_bytes + self.stream.unsent_bytes
 
+    def get_unacknowledged_bytes(self) -> int:
+        return self.get_buffered_bytes() + self.stream.unacknowledged_bytes
+
     def set_pulled(self, is_pulled: bool) -> None:
         """Its link also carries other circuits, so its frames are always delivered as they arrive."""
 
@@ -187,7 +190,7 @@ class CircuitTable:
             if circuit.peer_id == node_id and self.paths.has_exited(node_id):
                 circuit.stream.fail(CloseReason.RESET)
             elif circuit.peer_id == node_id or circuit.stream.hop_id in (None, node_id):
-                circuit.stream.review_path(node_id if has_loss else None)
+                circuit.stream.review_path()
                 if has_loss and circuit.peer_id == node_id:  # Its relays then report whether the peer has exited.
                     circuit.stream.probe_peer()
 
