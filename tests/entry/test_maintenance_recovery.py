@@ -4,7 +4,6 @@ import pytest
 
 from stagewire.api.cache_generations import CacheGenerations
 from tests.support.entry import EntryCluster, create_key_in_shard
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = [pytest.mark.extended, pytest.mark.simulations]
 
