@@ -75,7 +75,7 @@ class Claimant(Actor):
         self._stage_count = config.model.stage_count
         self._advertisement = Advertisement(compute_model_digest(fingerprint), stage_index, pipeline)
         self._peers = PeerDirectory(self._membership, registry, self._advertisement.model_digest, self._stage_count)
-        self._drain_gate = DrainGate(self, self._peers, fingerprint)
+        self.drain_gate = DrainGate(self, self._peers, fingerprint)
         self._claimed_name: StageName | None = None
         self._suggestion = Suggestion(None, 0, [], [])  # The last one accepted.
         self._stage_to_load = stage_index
@@ -95,7 +95,7 @@ class Claimant(Actor):
         self._registry.subscribe(self._handle_name_change)
         self._membership.subscribe(self._handle_member_change)
         self._stage.subscribe_failure(self._publish_failure)
-        self.spawn_task(self._maintain_claim())
+        self.spawn_critical_task(self._maintain_claim())
 
     async def complete_succession(self, report_delay: Callable[[str], None]) -> None:
         """Before `begin_drain`, take the name whose holder has begun to leave on this spare's confirmation."""
@@ -115,7 +115,7 @@ class Claimant(Actor):
 
     async def wait_until_dispensable(self, report_delay: Callable[[str], None] = lambda reason: None) -> None:
         """After `begin_drain`, return once the requests of this node's model can do without it."""
-        await self._drain_gate.wait_until_dispensable(
+        await self.drain_gate.wait_until_dispensable(
             lambda: None if self._stage.failure else self._claimed_name, report_delay
         )
 
@@ -287,7 +287,7 @@ class Claimant(Actor):
         elif advertisement.failure and self._peers.list_loaded_successors(name):
             self._withdraw_claim("failed")
         elif advertisement.unavailable_reason != "draining" and self._should_release(name):
-            self._release_task = self._release_task or self.spawn_task(self._release_streams_and_name())
+            self._release_task = self._release_task or self.spawn_critical_task(self._release_streams_and_name())
         else:
             self._cancel_release()
 
