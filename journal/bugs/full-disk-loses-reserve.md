@@ -14,4 +14,5 @@ Overwriting the log on every disk: two more fsyncs for each erasure.
 
 **Tests.** `request_log/test_disk_reserve.py`, and `test_contended_disk.py`, whose other program retries every millisecond.
 
-**Cost.** 4 MiB more for each data directory. On a copy-on-write filesystem the old weakness should remain; none was tried.
+**Cost.** 4 MiB more for each data directory. Emptying the log takes 3.1 ms instead of 0.8, and a commit 0.75 ms as before (three alternating runs).
+On a copy-on-write filesystem the old weakness should remain; none was tried.
