@@ -32,6 +32,7 @@ from stagewire.pipeline.messages import (
     Location,
     PositionRange,
     Prefill,
+    PrefixReused,
     Token,
     count_reserved_blocks,
     is_private_namespace,
@@ -103,6 +104,7 @@ class Attempt:
     move_target: PipelineView | None = None  # If set, the stream moves once its copies are complete.
     start_position: int | None = None  # None until every stage has opened it.
     has_token: bool = False
+    is_overlapping: bool = False  # As in `PrefixReused`.
     has_queried_tokens: bool = False
     queued_s: float = 0.0  # For which statuses showed its input behind other inputs, or without KV capacity.
 
@@ -528,12 +530,13 @@ class Stream:
         if len(self.token_ids) >= self.record.sampling.max_tokens:
             self._finish("length")
 
-    def record_start(self, attempt: Attempt, position: int, own_count: int) -> None:
+    def record_start(self, attempt: Attempt, message: PrefixReused) -> None:
         """An attempt that starts no later than the previous one shows that the work in between was lost.
 
         The first fault only sets the position to compare with, and a planned move is no fault.
         """
-        history, attempt.start_position = self.history, position
+        history, position, own_count = self.history, message.position_count, message.own_count
+        attempt.start_position, attempt.is_overlapping = position, message.is_overlapping
         if attempt is self.attempt and not self.token_ids:
             self._add_location(attempt.view.location, True)
         if attempt.reason is AttemptReason.NEW:
@@ -547,15 +550,16 @@ class Stream:
         elif attempt is self.attempt:
             if position > history.start_position >= 0:
                 self.stall_timer.wasted_s, history.failed_views = 0.0, history.failed_views[-1:]
+                history.discarded_s = 0.0
             elif position <= history.start_position:
-                self.stall_timer.wasted_s += min(
-                    history.attempt_s, settings.MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s
-                )
+                self.stall_timer.wasted_s += self._lost_attempt_s
+                history.discarded_s = max(history.discarded_s, history.attempt_s)
             history.start_position, history.attempt_s = position, 0.0
 
     def record_attachment(self, attempt: Attempt, message: AttemptAttached, now: float) -> None:
         """No work was lost, and the copies stay where they are."""
         attempt.running_id, attempt.start_position = message.running_id, message.start_position
+        attempt.is_overlapping = message.is_overlapping
         views = {view.location: view for view in self.pool.views if view is not attempt.view}
         self.record_standbys(attempt, [views[item] for item in message.copy_targets if item in views], now)
         if attempt.copy_targets != message.copy_targets:  # The next check of its standbys then sends them.
@@ -585,6 +589,8 @@ class Stream:
 
     def record_loss(self, attempt: Attempt, now: float) -> None:
         """Call it before `attempt` is closed because its pipeline broke."""
+        if attempt.is_overlapping and not attempt.has_token:
+            return
         if attempt.start_position is not None and (positions := attempt.estimate_running_positions()):
             view = attempt.view
             self.history.losses.append(PipelineLoss(view.location, positions, now, view.status.pipeline))
@@ -615,9 +621,22 @@ class Stream:
                 self.history.attempt_s += min(elapsed_s, now - self.waiting_since)
         elif not is_stalled and self.history.is_suspended:  # This bounds the retries after losses that are no crashes.
             self.history.attempt_s += elapsed_s
-        if timer.has_expired:
+        if timer.has_expired(self._lost_attempt_s if self._is_repeating_lost_work else 0.0):
             cause = "advanced the request" if timer.wasted_s > timer.recorded_s else "had all of its stages available"
             self.fail(STAGE_UNAVAILABLE, f"no pipeline {cause} for {timer.timeout_s:g} s")
+
+    @property
+    def _lost_attempt_s(self) -> float:
+        return min(self.history.attempt_s, settings.MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s)
+
+    @property
+    def _is_repeating_lost_work(self) -> bool:
+        """After a discarded replay, the next counts as lost until it has lasted longer, or twice as long if it ended.
+
+        `record_start` learns the result only one outage later, which would delay the refusal.
+        """
+        history, is_running = self.history, self.attempt is not None and self.attempt.start_position is not None
+        return history.attempt_s <= history.discarded_s * (1 if is_running else 2)
 
     def _add_location(self, location: Location, is_complete: bool | None = None) -> None:
         """By default a new location is complete only if it receives the blocks from near the request's start."""
