@@ -7,7 +7,7 @@
 | A slab's padding was resident, and not counted. | The slab size leaves at most 1/64 of padding, which the budget counts. Slots become resident one huge page at a time, so larger slabs keep the reserve. | 2,635 | 2,137 | 2,128 |
 | Sequences that computed equal blocks each kept a buffer, which counted once. | `BlockManager.duplicate_count` counts them. | 1,263 to 1,831 | 1,110 | 1,104 |
 | Each finished request kept the keys of all its blocks, and the standby its own copies. | The standby shares the blocks' keys. Conversations count against the budget, and get at most an eighth. | 339 | 105 | 112 |
-| The last stage had a list of Python integers for each prompt. | It is an `array`. | 808 | 321 | 208 |
+| The last stage had a list of Python integers for each prompt. | The lists share one object for each id. | 808 | 321 | 208 |
 
 **The same mistake elsewhere,** found by reading:
 
@@ -24,7 +24,8 @@ classifier remove every agent's protection.
 under mixed traffic. No test runs under a cgroup limit.
 
 **Cost.** No time beyond the noise: 250 requests took 6.7 to 8.1 s, and 6.8 to 7.4 s before, with equal text. The prefix cache is smaller by what it used to exceed. A slab can be larger, so a shrinking budget returns
-memory in larger units. A custom backend gets an `array` in `SamplingState.token_ids`.
+memory in larger units. An `array` in `SamplingState.token_ids` saved 4 more bytes for each token, and gave the table's figure (380 MiB without it). It was undone,
+because a custom backend's comparison with a list would silently be false.
 
 **Open.** Admission reserves a shared prefix once, but each stream keeps about 16 bytes for each of its tokens. If those
 and the blocks in use together exceed the budget, there is nothing to evict: the last row above, with rows of 16 bytes.

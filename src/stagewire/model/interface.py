@@ -1,6 +1,6 @@
 """The interface between the runtime and a model backend."""
 
-from collections.abc import Mapping, MutableSequence, Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, Literal, Protocol, runtime_checkable
 
@@ -79,7 +79,7 @@ class SamplingState(msgspec.Struct, eq=False):
     """One sequence on the last stage. The runtime appends each sampled token to `token_ids`."""
 
     sampling: SamplingParams
-    token_ids: MutableSequence[int]  # The prompt, then the output so far. On a stage, it is an `array`.
+    token_ids: list[int]  # The prompt, then the output so far.
     prompt_count: int
     backend_state: Any = None  # Whatever the backend derives from the other fields. None after each recovery.
 

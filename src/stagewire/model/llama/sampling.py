@@ -41,7 +41,7 @@ class _History:
         if len(self._is_seen):
             self._is_seen[state.token_ids] = True
 
-    def read_tokens(self, token_ids: Sequence[int]) -> None:
+    def read_tokens(self, token_ids: list[int]) -> None:
         new_ids, self._position = token_ids[self._position :], len(token_ids)
         for token_id in new_ids:
             self._output_counts[token_id] = self._output_counts.get(token_id, 0) + 1
@@ -86,7 +86,7 @@ class TokenSampler:
             raise ValueError("a grammar needs a tokenizer whose tokens are byte strings")
         history = _get_history(state, len(logits))
         if history.masks is None:
-            history.masks = scheduler.open_sequence(state.sampling.grammar, list(state.token_ids[state.prompt_count :]))
+            history.masks = scheduler.open_sequence(state.sampling.grammar, state.token_ids[state.prompt_count :])
         masks, result = history.masks, Future[Sample]()
         own_logits = logits if masks.next_mask.done() else logits.copy()
 

@@ -18,6 +18,9 @@ from stagewire.pipeline.execution.sequence import LateSample, Sequence
 from stagewire.pipeline.messages import Token
 from stagewire.pipeline.stage_messages import Batch
 
+# One object for each id of the vocabulary, so that a list of ids takes 8 bytes for each instead of 40.
+_TOKEN_OBJECTS: dict[int, int] = {}
+
 
 class LoadedModel(msgspec.Struct):
     model: StageModel
@@ -135,7 +138,8 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
             if position + count >= sequence.input_count:
                 if (state := sequence.sampling_state) is None:
                     spec, token_ids = sequence.spec, sequence.chain.token_ids[: position + count]
-                    state = sequence.sampling_state = SamplingState(spec.sampling, token_ids, spec.prompt_count)
+                    shared_ids = list(map(_TOKEN_OBJECTS.setdefault, token_ids, token_ids))
+                    state = sequence.sampling_state = SamplingState(spec.sampling, shared_ids, spec.prompt_count)
                 sequences.append(sequence)
                 states.append(state)
                 draft_ids.append(() if isinstance(tokens, int) else tokens[1:])

@@ -1,6 +1,5 @@
 """What the draft model holds of one sequence. Only the drafter's thread uses it."""
 
-from array import array
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -20,7 +19,7 @@ class DraftContext:
     ) -> None:
         # A grammar's matcher cannot be rewound, and most tokens are the same without it.
         sampling = msgspec.structs.replace(sampling, grammar="", top_logprobs=None)
-        self.state = SamplingState(sampling, array("I", token_ids), prompt_count)
+        self.state = SamplingState(sampling, list(token_ids), prompt_count)
         self._is_sampled = sampling.temperature > 0
         self._acceptance = acceptance
         self.acceptance_rate = acceptance.create_sequence_rate(self._is_sampled)
@@ -48,7 +47,7 @@ class DraftContext:
             if guess.token_id != token_id:
                 break
             valid_count += 1
-        token_ids[sampled_count:], self.guesses = array("I", new_ids), []
+        token_ids[sampled_count:], self.guesses = new_ids, []
         self.state.backend_state = None  # The penalties have counted the guesses.
         self.discard_rows(min(valid_count, len(token_ids) - 1))
 
@@ -57,7 +56,7 @@ class DraftContext:
             self.cache.truncate_rows(first_index - self.window_start)
 
     def list_pending_ids(self, max_count: int) -> list[int]:
-        token_ids = list(self.state.token_ids[self.processed_count : self.processed_count + max_count])
+        token_ids = self.state.token_ids[self.processed_count : self.processed_count + max_count]
         if self.processed_count == self.window_start:
             token_ids[0] = self.state.token_ids[0]  # Many models need their first token as an attention sink.
         return token_ids
