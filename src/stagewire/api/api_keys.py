@@ -3,7 +3,6 @@
 No error message quotes a line, a value or a long name, because it may be a key.
 """
 
-import asyncio
 import os
 import re
 import secrets
@@ -15,6 +14,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
+from stagewire.entry.records import UNNAMED_KEY_NAME
 from stagewire.entry.tenancy.key_policy import KeyPolicy
 from stagewire.errors import UsageError
 from stagewire.transport.keys import read_secret_text
@@ -22,7 +22,6 @@ from stagewire.transport.keys import read_secret_text
 API_KEYS_VARIABLE = "STAGEWIRE_API_KEYS"
 CLIENT_KEY_VARIABLE = "STAGEWIRE_API_KEY"
 MIN_API_KEY_CHARACTERS = 16
-UNNAMED_KEY_NAME = "unnamed"
 
 _COMMENT_PATTERN = re.compile(r"(?:^|\s)#.*")
 _KEY_PATTERN = re.compile(r"""[^\x00-\x20\x7f-\U0010ffff#,;"']*""")
@@ -69,11 +68,6 @@ def load_api_keys(environ: Mapping[str, str] = os.environ) -> list[ApiKey]:
     if not api_keys:
         raise UsageError(f"{source} contains no key")
     return api_keys
-
-
-async def reload_api_keys() -> list[ApiKey]:
-    """Run `load_api_keys` in a thread, because a file of 12,000 keys takes 0.3 s of CPU time."""
-    return await asyncio.to_thread(load_api_keys)
 
 
 def load_client_key(environ: Mapping[str, str] = os.environ) -> str | None:
