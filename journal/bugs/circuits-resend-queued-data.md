@@ -16,7 +16,7 @@ four more segments. A closed connection resends only its own.
 resent its oldest segment several times. Loss reports by the relay alone were not built: they miss a path that drops
 only large packets.
 
-**Tests.** `tests/networks/test_route_recovery.py`, and `test_convergence.py` beside it. On real processes, four runs
+**Tests.** `tests/networks/test_route_recovery.py`, and `test_convergence.py` beside it. On real processes, six runs
 sent 27 to 35 MiB with longest pauses of 15 to 31 s. Direct connections sent 24 MiB, with 17 and 19 s.
 
 **Cost.** After a relay's silent loss, a full window needs about three more round trips. A circuit whose link delivers

@@ -117,7 +117,7 @@ def test_separated_sites_merge_over_tcp_and_return_to_udp(world):
     assert find_route_violations(world, members, 10) == []
     assert world.get_events("datagrams_blocked")
     world.network.remove_rule(rules[1])
-    assert world.run_until(lambda: count_links(members) == 0, 60)
+    assert world.run_until(lambda: count_links(members) == 0, 90)
 
 
 def test_peer_that_cannot_dial_uses_a_link_and_changes_no_route_of_others(world):

@@ -122,6 +122,7 @@ class Prober:
         if probe and probe.sequence == reply.sequence:
             probe.is_nack_missing = False
             if isinstance(reply, IndirectAck):
+                self._ping_on_link(probe)  # Other datagrams have no indirect route.
                 self.complete_probe(reply.target_id)
 
     def handle_ping_request(self, sender_id: NodeId, sender_address: Address, request: PingRequest) -> None:
