@@ -182,4 +182,4 @@ class TinyModel:
         if output.error_message:
             raise RuntimeError(output.error_message)
         positions = output.withheld_counts, output.omitted_indexes
-        return ReferenceOutput(token_ids, output.texts, text, finish_reason, logprobs, *positions)
+        return ReferenceOutput(token_ids, output.texts, text, finish_reason, logprobs, *positions, output.stop_string)

@@ -144,6 +144,7 @@ class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
     tag_format: TagFormat | None = None  # None means that a call is a JSON object.
     argument_markers: tuple[Marker, ...] = ()  # The start and the end of a key and of a value, if they are tokens.
     argument_types: dict[str, ArgumentTypes] = {}  # By the name of the tool, for a `tag_format`.
+    rejects_truncated_drafts: bool = False  # Only an end of sequence makes a call in the reasoning the answer.
 
     def list_markers(self) -> list[Marker]:
         markers = self.reasoning_start, self.reasoning_end, self.call_start, self.call_end, *self.argument_markers

@@ -72,15 +72,18 @@ class OutputParser:
             self._parse_text(released_length)
         return self._output.take_deltas()
 
-    def parse_ending(self, final_text: str) -> list[Delta]:
-        """Parse the text that follows the last token, and release what was held."""
+    def parse_ending(self, final_text: str, *, is_truncated: bool = False) -> list[Delta]:
+        """Parse the text that follows the last token, and release what was held.
+
+        `is_truncated` is true unless the model ended the output with an end of sequence.
+        """
         self._unparsed_text += final_text
         released_length = self._parsed_length + len(self._unparsed_text)
         self._parse_released_markers(released_length)
         if self._pending_markers and self._pending_markers[0][1].start < released_length:
             self._parse_marker(*self._pending_markers.popleft(), released_length)  # A stop string begins inside it.
         self._parse_text(released_length)
-        self._sections.parse_ending()
+        self._sections.parse_ending(is_truncated)
         return self._output.take_deltas()
 
     def _parse_released_markers(self, released_length: int) -> None:

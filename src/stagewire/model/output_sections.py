@@ -1,6 +1,6 @@
 """The state machine that assigns the text and the markers of an output to its reasoning, its content and its calls.
 
-A call inside the reasoning is a draft. It is reasoning if an answer follows, and otherwise it is the answer.
+A call inside the reasoning is a draft. It is the answer only if the model ends its output without another one.
 """
 
 import re
@@ -79,14 +79,16 @@ class SectionParser:
             if piece.marker and self._parse_text == self._parse_line and self._has_line_calls:
                 self._parse_text = self._parse_line_start  # In the grammar, a header may follow a control token.
 
-    def parse_ending(self) -> None:
+    def parse_ending(self, is_truncated: bool) -> None:
         is_first_call = self._syntax.is_header_required and not (self.is_reasoning or self._call_count)
         if is_first_call and self._parse_text == self._parse_line_start and self._held_text.strip():
             self._begin_call("")
         self._reject_header(self._end)
+        if is_truncated and self._syntax.rejects_truncated_drafts:
+            self._reject_draft()
         if self._draft:
             self._accept_draft()
-            self.parse_ending()
+            self.parse_ending(is_truncated)
         elif not self._call_count and not self.has_truncated_call:
             self._append_leading_text(self._end)
 

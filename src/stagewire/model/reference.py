@@ -20,8 +20,9 @@ class ReferenceOutput(msgspec.Struct, frozen=True):
     text: str  # All of `texts`, then any text that was held back at the end of the sequence.
     finish_reason: FinishReason
     logprobs: list[bytes] = []  # One element per token.
-    withheld_counts: dict[int, int] = {}  # This field and the next are as in `OutputText`.
+    withheld_counts: dict[int, int] = {}  # This field and the following ones are as in `OutputText`.
     omitted_indexes: set[int] = set()
+    stop_string: str | None = None
 
     def parse_output(self, syntax: OutputSyntax) -> tuple[OutputParser, list[list[Delta]]]:
         """Return the parser after the whole output, and the deltas of each token and of the ending."""
@@ -29,7 +30,8 @@ class ReferenceOutput(msgspec.Struct, frozen=True):
         counts = (self.withheld_counts.get(index, 0) for index in range(len(self.texts)))
         omissions = (index in self.omitted_indexes for index in range(len(self.texts)))
         deltas = list(map(parser.parse_token, self.token_ids, self.texts, counts, omissions))
-        return parser, [*deltas, parser.parse_ending(self.text[sum(map(len, self.texts)) :])]
+        is_truncated = self.finish_reason != "stop" or self.stop_string is not None
+        return parser, [*deltas, parser.parse_ending(self.text[sum(map(len, self.texts)) :], is_truncated=is_truncated)]
 
 
 class ReferenceModel:
@@ -55,7 +57,14 @@ class ReferenceModel:
         text = "".join(output.texts) + output.get_held_text()
         reason: FinishReason = "length" if is_truncated else "stop"
         return ReferenceOutput(
-            token_ids, output.texts, text, reason, logprobs, output.withheld_counts, output.omitted_indexes
+            token_ids,
+            output.texts,
+            text,
+            reason,
+            logprobs,
+            output.withheld_counts,
+            output.omitted_indexes,
+            output.stop_string,
         )
 
     def _generate_tokens(self, prompt_ids: Sequence[int], sampling: SamplingParams) -> Iterator[tuple[int, bytes]]:

@@ -29,7 +29,9 @@ class Answer:
     def parse_ending(self) -> list[Delta]:
         """Call this after all tokens are parsed. A second call returns nothing."""
         has_ended, self._has_ended = self._has_ended, True
-        return [] if has_ended else self.parser.parse_ending(self._state.final_text)
+        outcome, stop_string = self._state.outcome, self._state.output_text.stop_string
+        is_truncated = outcome is None or outcome.finish_reason != "stop" or stop_string is not None
+        return [] if has_ended else self.parser.parse_ending(self._state.final_text, is_truncated=is_truncated)
 
     def derive_call_id(self, item_index: int, prefix: str = "call_") -> str:
         return prefix + hashlib.sha256(f"{self._state.record.request_id}/{item_index}".encode()).hexdigest()[:24]

@@ -195,6 +195,7 @@ class ChatFormat:
                 for marker in self._visible_markers
                 if headers and marker not in (start, end, *self._call_markers)
             ),
+            rejects_truncated_drafts=end is not None,
             tag_format=syntax.tag_format,
             argument_markers=tuple(self._call_markers[2:]),
             argument_types={
