@@ -63,7 +63,8 @@ def _find_member_node(nodes: list[Node]) -> Node | None:
 class _TypeFinder:
     def __init__(self, document: SchemaDocument) -> None:
         self._document = document
-        self._types: dict[int, frozenset[str]] = {}  # By the id of a schema.
+        # By the id of the schema, which it retains: a node has copies of its subschemas, whose ids would be reused.
+        self._types: dict[int, tuple[JsonObject, frozenset[str]]] = {}
 
     def list_combined_nodes(self, root: Schema) -> Iterator[Node]:
         """Yield the nodes that may apply to the value of `root` itself."""
@@ -78,9 +79,9 @@ class _TypeFinder:
         if isinstance(schema, bool):
             return ALL_TYPES if schema else frozenset()
         if id(schema) not in self._types:
-            self._types[id(schema)] = ALL_TYPES  # For a cycle.
-            self._types[id(schema)] = self._find_node_types(self._document.read_node(schema))
-        return self._types[id(schema)]
+            self._types[id(schema)] = schema, ALL_TYPES  # For a cycle.
+            self._types[id(schema)] = schema, self._find_node_types(self._document.read_node(schema))
+        return self._types[id(schema)][1]
 
     def _find_node_types(self, node: Node) -> frozenset[str]:
         types = ALL_TYPES.intersection(*map(self.find_types, self._list_conjuncts(node)))

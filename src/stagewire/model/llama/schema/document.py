@@ -23,6 +23,13 @@ _UNSUPPORTED_KEYWORDS = (
 )
 _SCHEMA_MAP_KEYWORDS = ("properties", "patternProperties", "$defs", "definitions")
 _VALUE_KEYWORDS = ("const", "enum", "default", "examples")
+_SCHEMA_LIST_KEYWORDS = ("allOf", "anyOf", "oneOf", "prefixItems", "items")
+# Each value applies only to the members that its key does not cover.
+_REMAINDER_KEYWORDS = {
+    "properties": "additionalProperties",
+    "patternProperties": "additionalProperties",
+    "prefixItems": "items",
+}
 
 
 class Node(msgspec.Struct, rename="camel", eq=False):
@@ -74,7 +81,7 @@ class Node(msgspec.Struct, rename="camel", eq=False):
 
 
 class SchemaDocument:
-    """Unless `is_strict`, a keyword that cannot be enforced is ignored, and all others still apply."""
+    """Unless `is_strict`, a keyword or member that cannot be enforced is ignored, and all others still apply."""
 
     def __init__(self, root: JsonObject, is_strict: bool) -> None:
         self.is_strict = is_strict
@@ -86,7 +93,7 @@ class SchemaDocument:
             raise SchemaError(str(error))
 
     def read_node(self, schema: JsonObject) -> Node:
-        keywords = {}
+        keywords, ignored_names = {}, set()
         for name, value in schema.items():
             try:
                 if name == "not" and value in ({}, True):
@@ -101,7 +108,11 @@ class SchemaDocument:
                 self.report_unsupported(error)
             except msgspec.ValidationError as error:
                 self.report_unsupported(UnsupportedKeywordError(f"`{name}` is invalid: {error}"))
-        return msgspec.convert(keywords, Node)
+                if (members := _ignore_invalid_members(name, value)) is not None:
+                    keywords[name] = members
+                elif value and name in _REMAINDER_KEYWORDS:  # Otherwise it would apply to the declared members too.
+                    ignored_names.add(_REMAINDER_KEYWORDS[name])
+        return msgspec.convert({name: value for name, value in keywords.items() if name not in ignored_names}, Node)
 
     def resolve_reference(self, reference: str) -> Schema:
         base, _, fragment = reference.partition("#")
@@ -139,6 +150,17 @@ def list_subschemas(schema: JsonObject) -> list[object]:
         for keyword, item in schema.items()
         if keyword not in _VALUE_KEYWORDS
     ]
+
+
+def _ignore_invalid_members(name: str, value: object) -> object:
+    """An invalid subschema allows any value. Return None if `value` is not the container that the keyword takes."""
+    if name in _SCHEMA_MAP_KEYWORDS and isinstance(value, dict):
+        return {key: item if isinstance(item, dict | bool) else True for key, item in value.items()}
+    if name in _SCHEMA_LIST_KEYWORDS and isinstance(value, list):
+        return [item if isinstance(item, dict | bool) else True for item in value]
+    if name == "required" and isinstance(value, list):
+        return [item for item in value if isinstance(item, str)]
+    return None
 
 
 def _join_uris(base_uri: str, reference: str) -> str:
