@@ -1,10 +1,12 @@
-"""Only one API key, with one `cache_salt` or `user`, reuses a compiled grammar, and a DELETE erases it."""
+"""Only requests that may share a cached prefix reuse a compiled grammar, and a DELETE erases it."""
 
 import asyncio
 from types import SimpleNamespace
 
 import pytest
 
+from stagewire.api.api_keys import ApiKey
+from stagewire.api.authentication import Caller
 from stagewire.api.compilation_queue import MAX_COMPILATIONS_PER_USER
 from stagewire.api.grammar_cache import GrammarCache
 from stagewire.entry.records import RequestRecord, encode_record
@@ -31,21 +33,38 @@ class CountingCompiler:
         self.store, self.compilation_count = MemorySegmentStore(), 0
         self.cache = GrammarCache(self.store, retention_s)
 
-    async def request_grammar(self, principal="key", fingerprint="model", source="a", user="", cache_salt=""):
+    async def request_grammar(self, principal="key", fingerprint="model", source="a", is_idempotent=False, **fields):
         def compile_grammar(*_):
             self.compilation_count += 1
             return f"start: {source}"
 
         sampling = SamplingParams(1, grammar=source)
-        parsed = SimpleNamespace(user=user, cache_salt=cache_salt, sampling=sampling, compile_grammar=compile_grammar)
-        assert await self.cache.get_grammar(principal, fingerprint, parsed) == f"start: {source}"
+        fields = {"user": "first", "cache_salt": "", "prompt_cache_key": "", "conversation_ids": set()} | fields
+        parsed = SimpleNamespace(sampling=sampling, compile_grammar=compile_grammar, **fields)
+        caller = Caller(ApiKey(principal))
+        request_id = caller.create_request_id("chat", "retry" if is_idempotent else None, b"")
+        namespace = caller.create_cache_namespace(parsed, request_id)
+        record = RequestRecord(request_id, principal, "", 0.0, fingerprint, [1], sampling, cache_namespace=namespace)
+        assert await self.cache.get_grammar(record, parsed, is_idempotent) == f"start: {source}"
 
 
-@pytest.mark.parametrize("name", ["principal", "fingerprint", "source", "user", "cache_salt"])
+@pytest.mark.parametrize("name", ["principal", "fingerprint", "source", "user", "cache_salt", "prompt_cache_key"])
 async def test_grammar_is_reused_only_by_an_equal_caller(name):
     compiler = CountingCompiler()
     for options, expected_count in (({}, 1), ({}, 1), ({name: "other"}, 2), ({name: "other"}, 2)):
         await compiler.request_grammar(**options)
+        assert compiler.compilation_count == expected_count
+
+
+async def test_callers_without_a_user_share_a_grammar_only_within_a_conversation_or_a_retry():
+    compiler = CountingCompiler()
+    for expected_count in (1, 2):
+        await compiler.request_grammar(user="")
+        assert (compiler.compilation_count, compiler.store.namespaces) == (expected_count, {})
+    cases = [{"conversation_ids": {"a"}}, {"conversation_ids": {"b"}}, {"is_idempotent": True}]
+    for expected_count, options in enumerate(cases, 3):
+        await compiler.request_grammar(user="", **options)
+        await compiler.request_grammar(user="", **options)
         assert compiler.compilation_count == expected_count
 
 

@@ -312,9 +312,7 @@ class GenerationRoutes:
         else:
             parsed, record = await self._run_parser(sender, parse_body)
         if parsed.compile_grammar is not None:
-            grammar = await self._grammar_cache.get_grammar(
-                record.principal, record.fingerprint, parsed, record.key_name
-            )
+            grammar = await self._grammar_cache.get_grammar(record, parsed, is_idempotent)
             record = replace(record, sampling=replace(record.sampling, grammar=grammar))
         return parsed, record
 
