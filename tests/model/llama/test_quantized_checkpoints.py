@@ -227,6 +227,17 @@ def test_fp8_checkpoint_computes_the_logits_of_its_dequantized_weights(tmp_path,
     assert np.array_equal(compute_logits(tmp_path), expected_logits)
 
 
+def test_fp8_blocks_of_an_ambiguous_size_are_refused(tmp_path):
+    """Two blocks of 128 cover 192 rows, and so do two of 96."""
+    config, tensors = save_random_model(tmp_path, intermediate_size=192)
+    name = "model.layers.0.mlp.up_proj.weight"
+    tensors |= {name: tensors[name].astype(ml_dtypes.float8_e4m3fn), f"{name}_scale_inv": np.ones((2, 1), np.float32)}
+    save_file(tensors, tmp_path / "model.safetensors")
+    (tmp_path / "config.json").write_text(json.dumps(config | {"quantization_config": {"quant_method": "fp8"}}))
+    with pytest.raises(UsageError, match="weight_block_size"):
+        compute_logits(tmp_path)
+
+
 @pytest.mark.parametrize(
     ("quantization_config", "expected_message"),
     [
@@ -255,6 +266,7 @@ def test_single_bias_of_a_gguf_file_is_applied(tmp_path, module):
     ("model_type", "metadata", "tensor_name", "expected_message"),
     [
         ("llama", {"llama.rope.scaling.yarn_attn_factor": 0.9}, None, "yarn_attn_factor"),
+        ("granitemoe", {"granitemoe.rope.scaling.finetuned": False}, None, "rope.scaling.finetuned False"),
         ("llama", {}, "blk.1.post_attention_norm.weight", "post_attention_norm"),
         ("llama", {}, "blk.2.attn_norm.weight", "blk.2.attn_norm"),
         ("qwen2", {}, "blk.1.attn_output.bias", "o_proj.bias"),
@@ -264,7 +276,8 @@ def test_single_bias_of_a_gguf_file_is_applied(tmp_path, module):
 def test_gguf_content_that_would_be_ignored_is_refused(tmp_path, model_type, metadata, tensor_name, expected_message):
     tensors = {tensor_name: np.ones(SIZES["hidden_size"], np.float32)} if tensor_name else {}
     with pytest.raises(UsageError, match=expected_message):
-        compute_logits(convert_model(tmp_path, *save_random_model(tmp_path, model_type), metadata, tensors))
+        model = save_random_model(tmp_path, model_type, **EXPERT_CHANGES.get(model_type, {}))
+        compute_logits(convert_model(tmp_path, *model, metadata, tensors))
 
 
 def test_gguf_file_that_another_program_has_cached_loads_offline(tmp_path, llama, monkeypatch):

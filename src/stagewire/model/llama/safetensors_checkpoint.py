@@ -91,6 +91,14 @@ class SafetensorsCheckpoint(Checkpoint):
         expected_grid = -(-row_count // height), -(-row_size // width)
         if grid != expected_grid or math.prod(tensor.shape) != math.prod((*stack_shape, *grid)):
             raise UsageError(f"tensor {scale_name} has the shape {tensor.shape}, which does not divide {shape}")
+        # Larger blocks with a shorter last one give the same grid, unless the size is a power of two.
+        if not block_shape and any(
+            count > 1 and size.bit_count() > 1 for count, size in zip(grid, (height, width), strict=True)
+        ):
+            raise UsageError(
+                f"tensor {scale_name} has the shape {tensor.shape}, which implies no block size for {shape}: "
+                "expected quantization_config.weight_block_size in config.json"
+            )
         matrices, matrix_rows = np.divmod(np.arange(rows.start, rows.stop), row_count)
         indexes = matrices * grid[0] + matrix_rows // height
         flat_tensor = tensor._replace(shape=(math.prod(stack_shape) * grid[0], grid[1]))

@@ -60,10 +60,7 @@ _ROPE_KEYS = {
     "rope.scaling.yarn_truncate": "truncate",
 }
 # The tensors' shapes imply these, or they do not affect the output.
-_IGNORED_KEYS = {
-    *("vocab_size", "attention.value_length", "expert_shared_feed_forward_length"),
-    *("rope.scaling.finetuned", "tensor_data_layout"),
-}
+_IGNORED_KEYS = {"vocab_size", "attention.value_length", "expert_shared_feed_forward_length", "tensor_data_layout"}
 _REQUIRED_KEYS = ("block_count", "context_length", "embedding_length", "feed_forward_length", "attention.head_count")
 
 
@@ -106,6 +103,8 @@ def build_config(metadata: Mapping[str, Any], tensors: Mapping[str, GgufTensor])
     gating = ExpertGatingFuncType.SIGMOID if name == "glm4moe" else ExpertGatingFuncType.SOFTMAX
     if values.get("expert_gating_func") == gating:
         del values["expert_gating_func"]
+    if name != "granitemoe" or values.get("rope.scaling.finetuned"):  # For Granite, false disables rotary embeddings.
+        values.pop("rope.scaling.finetuned", None)
     if keys := values.keys() - _IGNORED_KEYS:
         raise UsageError(f"the GGUF file has {name}.{min(keys)} {values[min(keys)]!r:.80}: not supported")
     return config
