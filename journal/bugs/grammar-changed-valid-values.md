@@ -42,5 +42,10 @@ formats. `test_value_is_valid_wherever_the_model_writes_markup` checks the conve
   objects becomes one terminal, which the lexer follows beside the string.
 - **Rejected:** jsonschema in the parser. A caller's `pattern` would run in the event loop, and the schema would stay on disk.
 - **Twin:** Under a schema that allows anything, the grammar ended `["a</parameter>`, and the parser did not.
-- **Open:** An object's rules have a parameter, so they cannot be a terminal, and the parser checks no `pattern`. See
-  `test_string_may_begin_like_any_container` (`xfail`).
+- **Second fix:** The lexer needs only one character of lookahead. So beside a container that cannot be a terminal, a string may
+  begin with the bracket if its second character continues no JSON, as in `{name} hi`. The parser also checks a `format`, whose
+  patterns are our own (`test_string_may_begin_like_any_container`, `test_array_with_an_invalid_format_is_a_string`).
+- **Rejected:** Allowing a bare bracket, or one before whitespace. A model that indents its object would be committed to a string.
+- **Cost:** Under `str | list[date]`, `["March 3"]` is now a string, as in other unions. The grammar used to force a date.
+- **Open:** A limited string cannot begin with `{"`, because an object's rules have a parameter, so they cannot be a terminal. The
+  parser checks no `pattern`. See `test_string_may_continue_like_any_container` (`xfail`).

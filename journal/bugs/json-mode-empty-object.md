@@ -12,5 +12,15 @@
 - **Rejected:** Deleting the transfer, with which the last string grows again.
 - **Test:** `test_masked_line_break_does_not_promote_a_bare_space`, `test_logit_bias_applies_to_the_prefix_of_a_masked_token`
 - **Cost:** None.
-- **Open:** Granite 3.1 1B answers 7 of 10 such prompts with `{  }`, as in release 0.5.0. Allowing only one space in an empty
-  object gave `{ }` for the same 7.
+
+## Granite's `{  }`
+
+- **Symptom:** Granite 3.1 1B answered 6 or 7 of 10 such prompts with `{  }`, as in release 0.5.0.
+- **Cause:** It prefers a line break after `{`, and its own second choice is a bare space. It then prefers ` "` (logprob -2.4) to
+  ` }` (-5.8), but a second space was allowed only before the brace.
+- **What failed:** Allowing only one space in an empty object gave `{ }` for the same prompts, because `}` beats a bare `"`.
+- **Fix:** After a space, a masked token that begins with a space and `"`, `[` or `{` gives its logit to the token without the space.
+- **Result:** Of 30 greedy answers by Granite, the 8 that were wrongly empty now have the data, and the other 22 are unchanged,
+  among them a requested `{ }`. SmolLM2's 30 answers, and 20 more with schemas and calls, are unchanged.
+- **Test:** `test_masked_second_space_does_not_empty_a_container`
+- **Cost:** One more transfer after a token that ends with a space.

@@ -1,6 +1,7 @@
 """Decides whether the text of a tagged argument is valid as a number or a container, or else is a string."""
 
 import json
+import re
 from decimal import Decimal
 from fractions import Fraction
 
@@ -8,6 +9,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from stagewire.model.chat import JsonObject
+from stagewire.model.llama.schema.formats import FORMAT_PATTERNS, MAX_HOSTNAME_LENGTH
 
 _MAX_EXPONENT = 1100  # Beyond that of any number in a grammar. A larger one would make a remainder expensive.
 _TYPE_NAMES = {type(None): "null", bool: "boolean", Decimal: "number", str: "string", list: "array", dict: "object"}
@@ -20,6 +22,7 @@ class ValueConstraints(msgspec.Struct, omit_defaults=True):
     enum: list[str] | None = None  # The results of `hash_scalar`.
     bounds: list[tuple[str, bool, bool]] = []  # As in `Node.list_bounds`.
     factor: str | None = None
+    format: str | None = None  # A key of `FORMAT_PATTERNS`. A caller's `pattern` could block the event loop.
     lengths: dict[str, tuple[int, int | None]] = {}  # The minimum and the maximum, by type.
     items: list["ValueConstraints"] = []  # The last one applies to all further items.
     properties: dict[str, "ValueConstraints"] = {}
@@ -63,6 +66,8 @@ def _allows_value(constraints: ValueConstraints, value: object) -> bool:
         return False
     if isinstance(value, Decimal):
         return _allows_number(constraints, value)
+    if isinstance(value, str) and constraints.format is not None and not _has_format(value, constraints.format):
+        return False
     if isinstance(value, str | list | dict):
         min_length, max_length = constraints.lengths.get(type_name, (0, None))
         if len(value) < min_length or (max_length is not None and len(value) > max_length):
@@ -74,6 +79,11 @@ def _allows_value(constraints: ValueConstraints, value: object) -> bool:
         is_complete = all(key in value for key in constraints.required)
         return is_complete and all(member is None or _allows_value(member, item) for member, item in members)
     return True
+
+
+def _has_format(text: str, name: str) -> bool:
+    is_too_long = name == "hostname" and len(text) > MAX_HOSTNAME_LENGTH
+    return not is_too_long and re.fullmatch(FORMAT_PATTERNS[name], text, re.ASCII) is not None
 
 
 def _allows_number(constraints: ValueConstraints, number: Decimal) -> bool:

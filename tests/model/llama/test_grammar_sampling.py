@@ -1,6 +1,7 @@
 """A grammar only excludes tokens: it keeps a key's ordinary tokens, the model's preferences and `logit_bias`."""
 
 import json
+import re
 
 import numpy as np
 import pytest
@@ -19,6 +20,8 @@ from tests.model.llama.test_values import (
     describe_property,
     encode_piece,
     generate_argument,
+    generate_value,
+    spell_call,
 )
 
 JSON_OBJECT = {"response_format": {"type": "json_object"}}
@@ -27,7 +30,8 @@ JSON_OBJECT = {"response_format": {"type": "json_object"}}
 @pytest.fixture(scope="module")
 def models(tmp_path_factory):
     pieces = [" \n", ' "', '"}', '"}\n', "ustomer"]
-    return {family: create_model(tmp_path_factory.mktemp(family), family, pieces) for family in ("glm", "plain")}
+    families = "glm", "qwen_coder", "plain"
+    return {family: create_model(tmp_path_factory.mktemp(family), family, pieces) for family in families}
 
 
 def describe_format(schema, **fields):
@@ -47,6 +51,12 @@ def sample_text(model, fields, prefix, preferences):
 
 def test_masked_line_break_does_not_promote_a_bare_space(models):
     assert sample_text(models["plain"], JSON_OBJECT, "{", [" \n", ' "', " "]) == ' "'
+
+
+@pytest.mark.parametrize(("prefix", "ending"), [("{ ", "}"), ('{"a":[ ', "]")])
+def test_masked_second_space_does_not_empty_a_container(models, prefix, ending):
+    assert sample_text(models["plain"], JSON_OBJECT, prefix, ["\n", ' "', ending, '"']) == '"'
+    assert sample_text(models["plain"], JSON_OBJECT, prefix, ["\n", ending, ' "', '"']) == ending
 
 
 def test_masked_line_break_after_a_space_ends_a_number(models):
@@ -92,6 +102,39 @@ def test_format_that_contradicts_another_keyword_is_unsupported(models, keywords
     assert generate_argument(models["glm"], STRING | keywords, invalid_text)[0] == "masked"
     with pytest.raises(ApiError, match=r"`format` .* contradicts"):
         models["glm"].parse_request(messages=MESSAGES, **describe_format(STRING | keywords, strict=True))
+
+
+@pytest.mark.parametrize("family", ["glm", "qwen_coder"])
+@pytest.mark.parametrize(
+    ("schema", "texts", "containers"),
+    [
+        ({"type": ["string", "object"]}, ["{name} hi", "{{a}}"], ['{"a": [1]}', "{}", '{ "a": 1 }']),
+        ({"type": ["string", "array"]}, ["[a](b)", "[INFO] a"], ['[{"a": 1}]', "[]", "[null]", "[-1]", "[ 1]"]),
+    ],
+)
+def test_limited_string_may_begin_with_a_bracket_that_begins_no_json(models, family, schema, texts, containers):
+    def generate_tagged(text):
+        tools = [{"type": "function", "name": "get", "parameters": describe_property(schema)}]
+        pieces = re.findall(r"(?s)</?(?:tool_call|arg_\w+)>|.", spell_call(family, {"a": text}, None))
+        return generate_value(models[family], {"tools": tools}, pieces)
+
+    schema = schema | {"maxLength": 20, "maxItems": 1, "maxProperties": 1}
+    for text in texts + containers:
+        expected = text if text in texts else json.loads(text)
+        assert generate_tagged(text) == ("get", {"a": expected})
+    assert generate_tagged(texts[0] * 9)[0] == "masked"
+    name, prefix = generate_tagged(f"{containers[0][0]}\n{containers[0][1:]}")
+    assert name == "masked" and prefix.endswith(containers[0][0])  # A line break must not commit it to a string.
+
+
+@pytest.mark.parametrize(
+    ("name", "valid_text", "invalid_text"),
+    [("date", "2024-02-29", "2023-02-29"), ("email", "a@b.c", "a@b.c\n"), ("hostname", "a.b", "a." * 127 + "b")],
+)
+def test_array_with_an_invalid_format_is_a_string(models, name, valid_text, invalid_text):
+    schema = {"type": ["string", "array"], "items": STRING | {"format": name}}
+    assert generate_argument(models["glm"], schema, json.dumps([valid_text])) == ("get", {"a": [valid_text]})
+    assert generate_argument(models["glm"], schema, text := json.dumps([invalid_text])) == ("get", {"a": text})
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="3.333 begins 3.333e1, so the request fails at its end")

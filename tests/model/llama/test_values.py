@@ -355,7 +355,6 @@ def test_integer_may_have_a_point_before_its_exponent(models):
         assert generate_argument(models["glm"], {"type": "integer"}, "1.5e3") == ("get", {"a": 1500})
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the lexer follows a string or a container, not both")
 @pytest.mark.parametrize(
     ("schema", "text"),
     [
@@ -364,5 +363,18 @@ def test_integer_may_have_a_point_before_its_exponent(models):
     ],
 )
 def test_string_may_begin_like_any_container(models, schema, text):
+    with expect_symptom():
+        assert generate_argument(models["glm"], schema, text) == ("get", {"a": text})
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the lexer follows a string or a container, not both")
+@pytest.mark.parametrize(
+    ("schema", "text"),
+    [
+        ({"type": ["string", "object"], "maxLength": 20}, '{"name"} hi'),
+        ({"type": ["string", "array"], "items": {**STRING, "pattern": "^a"}}, "[1]"),
+    ],
+)
+def test_string_may_continue_like_any_container(models, schema, text):
     with expect_symptom():
         assert generate_argument(models["glm"], schema, text) == ("get", {"a": text})

@@ -123,7 +123,8 @@ class TokenSampler:
         model_logits = logits if sampling.top_logprobs is None else logits.copy()
         is_allowed = None if mask is None else unpack_mask(mask, len(logits))
         if is_allowed is not None and self._line_break_tokens is not None:
-            self._line_break_tokens.transfer_logits(logits, is_allowed)  # It must not overwrite a bias or a penalty.
+            # It must not overwrite a bias or a penalty.
+            self._line_break_tokens.transfer_logits(logits, is_allowed, state.token_ids[-1])
         self._adjust_logits(state, logits)
         if is_allowed is not None and not self._apply_mask(state, logits, is_allowed):
             token_id = sampling.scaling_token_id

@@ -14,7 +14,7 @@ _MAX_DEPTH = 24
 
 
 class _UncheckableError(Exception):
-    """The schema is recursive or too large, or a container has a regular expression."""
+    """The schema is recursive or too large, or a container has a `pattern`, or a `format` that may be ignored."""
 
 
 class ConstraintBuilder:
@@ -42,7 +42,9 @@ class ConstraintBuilder:
         if depth > _MAX_DEPTH:
             raise _UncheckableError
         node = self._document.read_node(schema)
-        if is_nested and (node.pattern is not None or node.format in FORMAT_PATTERNS):
+        has_format = is_nested and node.format in FORMAT_PATTERNS
+        may_contradict = (node.min_length, node.max_length, node.enum, node.const) != (0, None, None, UNSET)
+        if (is_nested and node.pattern is not None) or (has_format and may_contradict):
             raise _UncheckableError
         references = [] if node.reference is None else [self._document.resolve_reference(node.reference)]
         choices = [*([item] for item in node.all_of + references), node.any_of, node.one_of]
@@ -50,6 +52,7 @@ class ConstraintBuilder:
             types=[node.type] if isinstance(node.type, str) else list(node.type) if node.type else None,
             bounds=[(repr(value), is_upper, is_exclusive) for value, is_upper, is_exclusive in node.list_bounds()],
             factor=repr(node.multiple_of) if node.multiple_of and node.multiple_of > 0 else None,
+            format=node.format if has_format else None,
             choices=[
                 [self._reduce_schema(item, depth + 1, is_nested) for item in choice]
                 for choice in choices

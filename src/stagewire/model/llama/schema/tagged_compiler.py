@@ -22,6 +22,8 @@ _JSON_STRING = r'"([^"\\]|\\.)*"'
 _CLOSED_STRINGS = f'/([^"]|{_JSON_STRING})*/'
 _JSON_ITEM = rf"(\s*(\[|\{{|{_JSON_STRING}\s*:))*\s*({_JSON_STRING}|{'|'.join(SCALAR_PATTERNS.values())})?[\s\]\}}]*"
 _JSON_ARRAY = rf"\[{_JSON_ITEM}(,{_JSON_ITEM})*\]\s*"  # It matches every array, and also some with unpaired brackets.
+# The texts whose second character could continue a container. A bare bracket counts, because a line break follows it.
+_CONTAINER_PREFIXES = {"array": r'\[([\s"\[\]\{0-9tfn-](?s:.*))?', "object": r'\{([\s"\}](?s:.*))?'}
 _UNCONSTRAINED = astuple(Node())
 
 
@@ -99,7 +101,8 @@ class TaggedCompiler(SchemaCompiler):
     ) -> tuple[str | None, str | None]:
         """Return the value with its closing tag, and a pattern for the texts that `strings` must exclude.
 
-        The lexer is greedy, so a string with the container's opening displaces it, unless that is one terminal too.
+        The lexer is greedy, so a string with the container's first two characters displaces it,
+        unless that is one terminal too.
         """
         restriction = Node(type=type_name)  # type: ignore[arg-type]
         symbol = self._compile_branches([(*item, restriction) for item in branches if allows_type(item, type_name)])
@@ -107,7 +110,9 @@ class TaggedCompiler(SchemaCompiler):
         terminal = self._rules.convert_to_terminal(symbol) if symbol and strings and type_name == "array" else None
         if terminal and any(self._rules.intersect_terminals([string, f"/{opening}/"]) for string in strings):
             return self._close_terminal(terminal), None if is_checked else _JSON_ARRAY
-        return symbol and f"{symbol} {self._markers[3] if self._markers else _PARAMETER_END}", opening
+        return symbol and f"{symbol} {self._markers[3] if self._markers else _PARAMETER_END}", _CONTAINER_PREFIXES[
+            type_name
+        ]
 
     def _close_terminal(self, terminal: str) -> str:
         """A closing tag that is text belongs to the lexeme, or else a string that continues would displace it."""
