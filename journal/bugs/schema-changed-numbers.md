@@ -25,5 +25,13 @@
     `test_excess_decimal_of_a_mantissa_is_truncated` (`xfail`).
 - **150 becomes 15, and 8 becomes 0.8.** The earlier attempts stand. Both prefixes begin valid numbers, and are streamed before a
   token shows the model's intent. The only other answer is an error, which failed 5 of 72 good answers. No new attempt was run.
-- **The valid `integer` `1.5e3` becomes 1.** The property test found it. Allowing the point would make 5.0 a float and 4.5 an
-  error under every `integer`. See `test_integer_may_have_a_point_before_its_exponent` (`xfail`).
+- **The valid `integer` `1.5e3` becomes 1.** The property test found it. See
+  `test_integer_may_have_a_point_before_its_exponent` (`xfail`). Two grammars were tried on 13 greedy prompts each with Granite 3.1 1B
+  and SmolLM2-135M. Both kept the 4 values with an exponent that SmolLM2 wrote. Granite wrote none.
+  - **A point only before an exponent:** 13 of the 26 answers got a huge magnitude, such as `5.0000000000000012e+23` for 5.0. Seven
+    of them had been right.
+  - **Also `5.0`:** Those seven became floats, which a client that needs an integer rejects. Five others got a huge magnitude, such as
+    `4.5000000000000003e+099` for 4.5, and one repeated zeros until `max_tokens`. The error for scaled numbers would only turn those
+    five into failures.
+  - **Choice:** Neither is kept. The point is streamed before any token shows whether an exponent follows. What remains is to
+    withhold the number and rewrite it, which needs the schema in the parser.
