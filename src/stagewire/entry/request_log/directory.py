@@ -54,6 +54,7 @@ class Peer:
     round_trip_s: float = MAX_ROUND_TRIP_S
     status_asked_at: float = 0.0  # `status` is no older than this.
     started_at: float = 0.0  # Unix seconds, by its own clock.
+    unix_time: float = 0.0  # At its last reply, by its own clock.
     discovered_at: float = 0.0  # By this node's monotonic clock.
     reached_stores: frozenset[StoreId] = frozenset()  # The other stores that answer it.
     is_new: bool = True  # No call for its status has ended yet.
@@ -144,6 +145,10 @@ class StoreDirectory:
 
     def get_store_id(self, node_id: NodeId) -> StoreId:
         return peer.store_id if (peer := self.peers.get(node_id)) else ""
+
+    def get_latest_unix_time(self) -> float:
+        """Return the maximum over this node and the responsive peers, so one clock that is behind has no effect."""
+        return max([self._clock.get_unix_time(), *(peer.unix_time for peer in self.responsive_peers.values())])
 
     def list_writable_stores(self) -> list[Peer]:
         """Return the stores, including this one, that answer, can write and do not drain."""
@@ -314,6 +319,7 @@ class StoreDirectory:
         # The minimum, since a sample includes the peer's queue. The estimate rises slowly if the link slows down.
         peer.round_trip_s = min(self._clock.now() - sent_at, 2 * peer.round_trip_s + 0.02, MAX_ROUND_TRIP_S)
         store_id, peer.started_at, peer.reached_stores = reply.status.store_id, reply.started_at, reply.reached_stores
+        peer.unix_time = reply.started_at + reply.uptime_s
         self._views.learn_views(reply.views, store_id)
         if reply.old_roster is not None:
             self._old_roster.merge_state(reply.old_roster)
