@@ -199,10 +199,17 @@ class SegmentImporter:
         if self._views.views[group_id].view_id != view.view_id:
             raise QuorumError
         value = self._translate_value(view, segment, register.value, register.is_decided)
-        may_be_dropped = (
-            known is None and value.erasure_reason != "deleted" and _may_be_dropped(view, segment, register)
+        may_be_dropped = _may_be_dropped(view, segment, register) and (
+            segment.shares_lineage or not self._is_recent(view, register)
         )
-        if may_be_dropped and (segment.shares_lineage or not self._is_recent(register)):
+
+        def may_be_reused(current: Value | None) -> bool:
+            return may_be_dropped and current is not None and _may_be_later_request(current, value)
+
+        if may_be_dropped and known is None and value.erasure_reason == "deleted":
+            if await self._may_exist_in_other_group(view, key):  # An imported DELETE would erase that request.
+                return _Verdict.OBSOLETE
+        elif may_be_dropped and known is None:
             # Intact disks that had a later request also had this one, so the group has erased it.
             is_erased = value.created_at_ms < view.complete_until_ms and segment.shares_lineage
             return _Verdict.OBSOLETE if is_erased else self._withhold_row(segment, register)
@@ -212,13 +219,16 @@ class SegmentImporter:
 
         def change_value(current: Value | None) -> Value | None:
             is_same_view = self._views.views[group_id].view_id == view.view_id
-            return value if is_same_view and self._supersedes(value, register.is_decided, current) else current
+            is_allowed = is_same_view and not may_be_reused(current)
+            return value if is_allowed and self._supersedes(value, register.is_decided, current) else current
 
         if known is None or (not known.expires_at_ms and change_value(known) is value):
             # Paxos orders this value, the other stores' imports, and an outcome that a node is proposing.
             known = (await self._proposer.update_register(group_id, key, change_value)).value
         if known is None:
             raise QuorumError
+        if may_be_reused(known):
+            return self._withhold_row(segment, register)
         if not known.expires_at_ms:
             return _Verdict.HELD
         if self._supersedes(value, register.is_decided, known):
@@ -229,16 +239,26 @@ class SegmentImporter:
         await self._proposer.write_decided_value(view, key, known)  # A read does not wait for these copies.
         return _Verdict.HELD
 
-    def _is_recent(self, register: Register) -> bool:
-        """Return whether the request is younger than any dropped tombstone, by the wall clock.
+    async def _may_exist_in_other_group(self, view: View, key: str) -> bool:
+        with suppress(UnavailableError):
+            other_ids = [each.group_id for each in self._views.list_shard_views(view.shard)]
+            for group_id in (each for each in other_ids if each != view.group_id):
+                if (value := (await self._proposer.read_register(group_id, key)).value) and not value.erasure_reason:
+                    return True
+            return False
+        return True
 
-        After a rollback to format 4, the two group clocks differ by the duration of the first upgrade.
+    def _is_recent(self, view: View, register: Register) -> bool:
+        """Return whether the request was created after the horizon of `view`, by the wall clock.
+
+        After a rollback to format 4, the two group clocks differ by the duration of the first upgrade. A group's clock
+        is no faster than the wall clock. The horizon, unlike `retention_s`, reflects all earlier settings.
         """
         if register.value and register.value.body:
             with suppress(msgspec.DecodeError):
                 record = load_record(register.value.decode_request("", "").content.record)
-                age_s = self._context.clock.get_unix_time() - record.created_at
-                return 0 <= age_s < self._context.retention_s + view_change.TOMBSTONE_MARGIN_S
+                age_s = self._context.stores.get_latest_unix_time() - record.created_at
+                return 0 <= age_s < self._views.get_time_s(view.group_id) - view.horizon_ms / 1000
         return False
 
     def _translate_value(self, view: View, segment: Segment, value: Value, is_decided: bool) -> Value:
@@ -287,6 +307,15 @@ def _may_be_dropped(view: View, segment: Segment, register: Register) -> bool:
         return view.horizon_ms > 0
     # An earlier format accepted it. Its outcome, in any history that continues this row, expired no earlier than this.
     return (register.value.expires_at_ms if register.is_decided else 1000 * segment.time_s) < view.horizon_ms
+
+
+def _may_be_later_request(known: Value, value: Value) -> bool:
+    """Return whether `known` may have reused the key of `value`, given that its tombstone may have been dropped."""
+    if known.nonce == value.nonce or known.has_bare_id:  # Each history gives an imported request another nonce.
+        return False
+    if known.created_at_ms and value.created_at_ms:
+        return known.created_at_ms - value.created_at_ms > 1000 * view_change.TOMBSTONE_MARGIN_S
+    return True
 
 
 def _get_rank(value: Value) -> int:
