@@ -1,5 +1,6 @@
 """Which stores may still have old rows. Every store saves this state, and the stores merge theirs in any order."""
 
+from collections import Counter
 from collections.abc import Callable, Collection
 
 import msgspec
@@ -33,6 +34,12 @@ class RosterState(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def claiming_stores(self) -> set[StoreId]:
         return {store_id for store_id, _ in self.claims - self.closed_claims}
+
+    @property
+    def restored_stores(self) -> set[StoreId]:
+        """They have had old rows again after finishing their import."""
+        claim_counts = Counter(store_id for store_id, _ in self.claims)
+        return {each for each in self.finished_stores if claim_counts[each] > 1 or each in self.claiming_stores}
 
     @property
     def excluded_stores(self) -> frozenset[StoreId]:

@@ -9,7 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.records import load_record
+from stagewire.entry.records import Outcome, load_record
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.ids import get_shard
 from stagewire.entry.request_log.interface import OLD_REQUESTS_GROUP_ID, BlockedGroup, Content, StoreId
@@ -25,12 +25,12 @@ from stagewire.entry.request_log.migration.merge import (
     list_outcomes,
     merge_copies,
 )
-from stagewire.entry.request_log.migration.old_rows import OldCopy
+from stagewire.entry.request_log.migration.old_rows import MIN_DELETION_LIFETIME_S, OldCopy
 from stagewire.entry.request_log.migration.old_stores import OldStores
-from stagewire.entry.request_log.old_roster import RETIRED, RosterState, list_stores
+from stagewire.entry.request_log.old_roster import LOST, RETIRED, RosterState, list_stores
 from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
 from stagewire.entry.request_log.registers import Value
-from stagewire.entry.request_log.views import Member
+from stagewire.entry.request_log.views import Member, View
 from stagewire.errors import UsageError
 
 ROSTER_KEY = "import_roster"
@@ -88,17 +88,23 @@ class Importer:
             return self._describe_missing_stores(silent_stores) if silent_stores else None
         damaged_stores = {store_id for store_id, copy in copies.items() if copy.output is None}
         outcomes, retention_s, merged = list_outcomes(copies), self._context.retention_s, None
-        if deletion := next((outcome for outcome in outcomes if outcome.erasure_reason == "deleted"), None):
+        deletions = (outcome for outcome in outcomes if outcome.erasure_reason == "deleted")
+        deletion = max(deletions, key=lambda outcome: outcome.finished_at, default=None)
+        if deletion and not await self._is_key_reused(key, deletion, copies):
             merged = MergedRequest(Content(outcome=deletion), retention_s)
         elif len(damaged_stores) < len(copies) and roster.is_conclusive(silent_stores | damaged_stores):
             empty_stores, retired_stores = replies.keys() - copies.keys(), list_stores(state.versions, RETIRED)
-            is_late = self._may_have_dropped_tombstone(key)
-            # A restored row was imported once. Until its tombstone can end, only lost disks explain its absence.
-            is_restored = not is_late and not state.finished_stores.isdisjoint(copies)
-            finish_times = {} if is_restored else self._get_finish_times(state, copies)
-            evidence = Evidence(
-                copies, empty_stores, silent_stores | damaged_stores, retired_stores, finish_times, is_late
-            )
+            is_late, finish_times = self._may_have_dropped_tombstone(key), self._get_finish_times(state, copies)
+            if not is_late and not state.finished_stores.isdisjoint(copies):
+                # A restored store's row has no register if it ended before the upgrade, or if the group has lost that.
+                view = await self._read_view(key)
+                has_one_old_disk = len(roster.state.restored_stores) == 1
+                if view is None or (view.is_closed and (view.doubt_until_s or not has_one_old_disk)):
+                    finish_times = {}
+                elif has_one_old_disk and not view.is_closed:
+                    is_late = copies.keys() <= state.finished_stores
+            unread_stores, lost_stores = silent_stores | damaged_stores, list_stores(state.versions, LOST)
+            evidence = Evidence(copies, empty_stores, unread_stores, retired_stores, lost_stores, finish_times, is_late)
             merged = merge_copies(evidence, retention_s, self._context.clock.get_unix_time())
         if merged is None and damaged_stores and not silent_stores and self._store.get_time_s() > retention_s:
             # A damaged row cannot tell when it expires, but its request ended before the upgrade or never will.
@@ -166,6 +172,24 @@ class Importer:
         """A store that saved no time is assumed to have seen the rows that have expired by the wall clock."""
         default_time = self._context.clock.get_unix_time() - self._context.retention_s
         return dict.fromkeys(state.finished_stores - copies.keys(), default_time) | state.finish_times
+
+    async def _read_view(self, key: str) -> View | None:
+        """Return the view of the import group once a majority has answered, since a restore first closes it."""
+        if (group_id := self.get_group_id(key)) is None:
+            return None
+        await self._proposer.read_register(group_id, key)
+        return self._context.views.views[group_id]
+
+    async def _is_key_reused(self, key: str, deletion: Outcome, copies: dict[StoreId, OldCopy]) -> bool:
+        """Return whether a request with the id `key` was created after the tombstone of `deletion` had ended."""
+        ended_at = deletion.finished_at + MIN_DELETION_LIFETIME_S
+        records = [copy.record for copy in copies.values()]
+        if self._stores.get_latest_unix_time() > ended_at:
+            lookup = await self._locator.look_up_key(key)
+            if lookup.error_message is not None:
+                raise create_unavailable_error(lookup.error_message)
+            records += (request.content.record for request in lookup.requests)
+        return any(load_record(record).created_at > ended_at for record in records if record)
 
     def _may_have_dropped_tombstone(self, key: str) -> bool:
         """Every imported request expires after the time of its group's early view."""

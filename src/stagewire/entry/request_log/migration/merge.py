@@ -38,8 +38,9 @@ class Evidence(NamedTuple):
     empty_stores: Set[StoreId]  # They have answered that they have no row.
     silent_stores: Set[StoreId]  # Also those with a damaged row.
     retired_stores: Set[StoreId]  # They had handed their rows over before the upgrade.
+    lost_stores: Set[StoreId]  # The old cluster had declared them dead, and repaired their copies.
     finish_times: Mapping[StoreId, float]  # When each of these had imported all its rows, in Unix seconds.
-    is_late: bool  # The import group may have dropped the request's tombstone.
+    is_late: bool  # A missing register is expected even for a request that has been erased.
 
 
 class _Candidate(NamedTuple):
@@ -57,7 +58,7 @@ def list_outcomes(copies: Mapping[StoreId, OldCopy]) -> list[Outcome]:
 
 
 def merge_copies(evidence: Evidence, retention_s: float, unix_time: float) -> MergedRequest | None:
-    """Return None if the result depends on a silent store. No copy may be the tombstone of a DELETE."""
+    """Return None if the result depends on a silent store. A tombstone spares the requests that were created later."""
     erasures = [outcome for outcome in list_outcomes(evidence.copies) if outcome.erasure_reason]
     candidates = [
         _Candidate(copy, copy.output, record)
@@ -74,11 +75,15 @@ def merge_copies(evidence: Evidence, retention_s: float, unix_time: float) -> Me
     may_miss_outcome = winner.output.outcome is None and not winner.copy.has_agreed_outcomes
     if may_miss_outcome and holders & (evidence.silent_stores - evidence.copies.keys()):
         return None
+    # A store that finished earlier says nothing of a request that was accepted after a rollback.
+    finished_stores = {key for key, time in evidence.finish_times.items() if time >= winner.record.created_at}
+    lacking_stores = finished_stores | evidence.empty_stores
+    erasing_stores = lacking_stores & {store_id for each in candidates for store_id in each.copy.recorded_on}
+    outdated_stores = evidence.lost_stores | evidence.retired_stores
+    if evidence.copies.keys() <= outdated_stores and erasing_stores - outdated_stores and not evidence.silent_stores:
+        return EXPIRED_REQUEST  # This depends on no clock, and not on `retention_s`, which may have been shorter.
     if evidence.is_late or unix_time - written_at > lifetime_s:  # Time alone erases nothing: a store must lack the row.
-        # A store that finished earlier says nothing of a request that was accepted after a rollback.
-        finished_stores = {key for key, time in evidence.finish_times.items() if time >= winner.record.created_at}
-        lacking_stores = finished_stores | evidence.empty_stores
-        if any(store_id in lacking_stores for each in candidates for store_id in each.copy.recorded_on):
+        if erasing_stores:
             return EXPIRED_REQUEST
         if evidence.is_late and holders & finished_stores:  # `recorded_on` lacks the holders that a repair added.
             return EXPIRED_REQUEST

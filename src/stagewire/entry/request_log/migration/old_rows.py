@@ -17,6 +17,7 @@ from stagewire.entry.request_log.views import compute_hash
 
 PAGE_ROW_COUNT = 128
 MAX_DOWNTIME_S = 3600.0  # Format 3 added a downtime to its clock if it exceeded `retention_s` plus this time.
+MIN_DELETION_LIFETIME_S = 7 * 24 * 3600.0  # Formats 2 and 3 kept the tombstone of a DELETE for longer.
 STORED_KIND, NOT_STORED_KIND, TOMBSTONE_KIND = 0, 1, 3
 FIRST_VERSION_WITH_AGREEMENT = 3
 PROGRESS_KEY = "checkpoints"
