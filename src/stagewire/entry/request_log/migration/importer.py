@@ -1,6 +1,7 @@
 """Imports old requests, on demand and in the background."""
 
 import asyncio
+import sqlite3
 import zlib
 from collections.abc import Iterable
 from contextlib import suppress
@@ -30,7 +31,7 @@ from stagewire.entry.request_log.migration.old_stores import OldStores
 from stagewire.entry.request_log.old_roster import LOST, RETIRED, RosterState, list_stores
 from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
 from stagewire.entry.request_log.registers import Value
-from stagewire.entry.request_log.views import Member, View
+from stagewire.entry.request_log.views import MAX_MEMBER_COUNT, Member, View
 from stagewire.errors import UsageError
 
 ROSTER_KEY = "import_roster"
@@ -47,6 +48,7 @@ class Importer:
         self._chooser = GroupChooser(context, locator, self._old_stores)
         self._has_rows = False  # Or it cannot tell yet.
         self._is_saving = False
+        self._is_paused = False  # For lack of space, answers stay in their old rows until they are read or expire.
 
     async def start(self) -> None:
         """Call it before the store answers its peers."""
@@ -300,8 +302,9 @@ class Importer:
                     self._roster.merge_state(RosterState(finish_times={store.store_id: clock.get_unix_time()}))
                     self._context.environment.log.write_event("request_log_import_finished", store_id=store.store_id)
                     break
-            # A pass that must wait for a store is repeated at half the load at most.
-            await asyncio.sleep(RETRY_INTERVAL_S + (clock.now() - started_at if self._list_missing_stores() else 0.0))
+            # A pass that must wait for a store or for space is repeated at half the load at most.
+            must_wait = self._is_paused or self._list_missing_stores()
+            await asyncio.sleep(RETRY_INTERVAL_S + (clock.now() - started_at if must_wait else 0.0))
         self._has_rows = False
         self._update_own_state()
         expiry_task.cancel()
@@ -325,11 +328,21 @@ class Importer:
             with suppress(UnavailableError):
                 await self.import_request(request_id, may_use_reserve=False)
 
-        list_rows, after_number = partial(old_rows.list_rows, only_unfinished=only_unfinished), 0
-        while page := await self._store.run_transaction(partial(list_rows, after_number=after_number)):
+        def list_rows(connection: sqlite3.Connection, after_number: int) -> list[tuple[int, str, str]]:
+            return old_rows.list_rows(connection, after_number, only_unfinished, self._is_paused)
+
+        after_number = 0
+        while True:
+            self._is_paused = self._may_add_copies() and await self._store.run_transaction(old_rows.is_nearly_full)
+            if not (page := await self._store.run_transaction(partial(list_rows, after_number=after_number))):
+                break
             after_number = page[-1][0]
             request_ids = [key for _, key, holders in page if not only_own_share or self._is_own_share(key, holders)]
             await asyncio.gather(*map(import_row, request_ids))
+
+    def _may_add_copies(self) -> bool:
+        """The old formats had three copies, and a group may have five. A drain needs its import in any case."""
+        return len(self._stores.list_writable_stores()) >= MAX_MEMBER_COUNT and not self._stores.local_peer.is_draining
 
     def _is_own_share(self, request_id: str, holders: str) -> bool:
         """The holders divide their rows, so that they rarely compete for a register."""
