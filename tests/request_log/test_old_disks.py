@@ -10,6 +10,7 @@ from stagewire.entry.request_log.log_context import LogContext
 from tests.request_log.test_history_merge import read_statuses, reboot_nodes
 from tests.request_log.test_upgrade_order import ACTIVE, LOST, create_disk
 from tests.support.entry import UNIX_TIME, shorten_tombstones
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.old_formats import count_old_rows, create_old_disk
 from tests.support.request_log import LogCluster
 from tests.support.upgrades import COMPLETED, DELETED, UpgradedCluster, create_row, read_status
@@ -144,3 +145,12 @@ def test_delete_of_format_3_spares_a_request_that_reused_its_key(cluster, start_
         cluster.world.run_for(3)
     cluster.wait_for_import()
     assert read_status(node) == "completed"
+
+
+@extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="formats 1 to 3 did not save their `retention_s`")
+def test_backup_that_joins_the_upgrade_revives_no_request_that_a_shorter_retention_has_erased(cluster):
+    cluster.create_disks([create_answer(age_s=60)], [], [])
+    status = read_status(cluster.start_stores(0, 1, 2)[0])
+    with expect_symptom():
+        assert status == "erased"
