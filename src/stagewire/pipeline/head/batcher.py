@@ -12,7 +12,8 @@ from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.draft_planner import DraftPlanner
 from stagewire.pipeline.head.prompt_pacer import DecodePlan, PromptPacer
 from stagewire.pipeline.head.sent_batch import SentBatch
-from stagewire.pipeline.head.token_gate import TokenGate
+from stagewire.pipeline.head.token_gate import ROUND_TIME_S, TokenGate
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 from stagewire.pipeline.stage_messages import Batch
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.interface import Clock
@@ -50,6 +51,8 @@ class MicroBatcher:
         self._decode_batch_count = 0  # In flight.
         self._urgent_count = 0  # Input positions in flight on the decode lane, which have a window of their own.
         self._batch_size = self._ring_batch_count = self._urgent_size = 1
+        self._max_batch_size = 1  # With the tokens of minimum shares.
+        self._due_sent_at = -math.inf  # When the last of those was sent.
         self._urgent_window = max(1, URGENT_WINDOW_BYTES // cost.activation_bytes)
         self._max_batch_count: float = math.inf
         self.update_plan()
@@ -103,7 +106,7 @@ class MicroBatcher:
         if not self.in_flight and not self.drafts.waiting:
             return set()
         waiting = {*self._ready, *self.prompts.attempts, *self._gate.list_attempts(), *self.drafts.waiting}
-        return waiting.union(*(sent.attempts for sent in self.in_flight.values()))
+        return waiting.union(self._gate.due, *(sent.attempts for sent in self.in_flight.values()))
 
     def count_preceding_positions(self) -> dict[HeadAttempt, int]:
         """Return the unsent positions before each queued input that has no micro-batch in flight."""
@@ -120,7 +123,7 @@ class MicroBatcher:
     def finish_batch(self, number: int, now: float) -> None:
         if (sent := self.in_flight.pop(number, None)) is None:
             return
-        self._decode_batch_count -= not sent.is_bulk
+        self._decode_batch_count -= not (sent.is_bulk or sent.is_unplanned)
         if now - sent.sent_at < self._min_round_trip_s and not (sent.position_count or sent.draft_count):
             # A heartbeat takes each stage longer than a token does, so it overstates the latency between stages.
             cost, self._min_round_trip_s = self.cost, now - sent.sent_at
@@ -151,16 +154,19 @@ class MicroBatcher:
             sent = SentBatch(self._clock.now(), [], [], 0, False)
             self._take_ready(sent)
             if not sent.attempts:
-                return
+                break
+            self._take_due_tokens(sent)
             self._start_batch(sent)
+        if self._gate.due:
+            self._send_due_tokens()
 
     def update_plan(self) -> None:
         """Derive the sizes, the windows and the shares from the costs and the present load."""
-        self._ready += self._gate.update_limits(
-            self.cost, self._streams, self.prompts.attempts, self.drafts.count_mean_drafts
-        )
-        cost, stream_count = self.cost, self.stream_count
+        cost, gate, count_drafts = self.cost, self._gate, self.drafts.count_mean_drafts
+        self._ready = deque(gate.update_limits(cost, self._streams, self.prompts.attempts, self._ready, count_drafts))
+        stream_count = self.stream_count
         self._batch_size, self.token_time_s = cost.plan_decode(stream_count)
+        self._max_batch_size = cost.plan_decode(len(self._streams))[0] if gate.queues else self._batch_size
         # Tokens that wait here join one batch. That needs no limit if each travels alone.
         self._max_batch_count = -(-stream_count // self._batch_size) if self._batch_size > 1 else math.inf
         self._urgent_size = max(self._batch_size, cost.choose_chunk_size(MAX_URGENT_POSITIONS))
@@ -172,8 +178,19 @@ class MicroBatcher:
         self.drafts.update_plan(cost, top_count, top_size, self.token_time_s)
 
     def _send_drafted_tokens(self, attempts: list[HeadAttempt]) -> None:
-        self._ready += attempts
+        self._ready += (attempt for attempt in attempts if not self._gate.hold_token(attempt))
         self.send_batches()
+
+    def _send_due_tokens(self) -> None:
+        """Tokens of minimum shares get passes of their own only as often as their share pays the fixed cost."""
+        now, due = self._clock.now(), self._gate.due
+        interval_s = min(self.cost.slowest.fixed_s / due[0].priority.min_share, MAX_QUEUE_TIME_S - ROUND_TIME_S)
+        if self._max_batch_size > 1 and self.in_flight and now - self._due_sent_at < interval_s:
+            return
+        while due:
+            sent = SentBatch(now, [], [], 0, False, is_unplanned=True)
+            self._take_due_tokens(sent)
+            self._start_batch(sent)
 
     def _has_room_for_mixed_batch(self) -> bool:
         """A chunk that would add a pass to a full ring waits for the next tokens instead."""
@@ -185,6 +202,7 @@ class MicroBatcher:
         sent, prompts = self.prompts.take_chunk(), self.prompts.attempts
         if self.prompts.mixes_batches:
             self._take_ready(sent)
+            self._take_due_tokens(sent)
         self._start_batch(sent)
         if prompts and prompts[0].priority is not sent.attempts[0].priority:
             self.update_plan()
@@ -193,10 +211,8 @@ class MicroBatcher:
         ready = self._ready
         for _ in range(min(self._batch_size, len(ready))):
             attempt = ready[0]
-            if attempt.has_token and not (sent.position_count and sent.attempts[0].spec.is_isolated):
-                if attempt.draft_ids:
-                    del attempt.draft_ids[self._count_free_drafts(sent) :]
-                sent.add_token(ready.popleft())
+            if attempt.has_token and sent.accepts_tokens:
+                self._add_token(sent, ready.popleft())
                 continue
             # All chunks of one input use one lane, which keeps them in order.
             free_count = min(self._urgent_size - sent.position_count, self._count_free_positions(sent))
@@ -205,6 +221,18 @@ class MicroBatcher:
             if not sent.add_input(attempt, free_count):
                 return
             ready.popleft()
+
+    def _take_due_tokens(self, sent: SentBatch) -> None:
+        """They exceed `_batch_size`, so they displace no token of a higher class, and pay no fixed cost."""
+        due = self._gate.due
+        while due and sent.accepts_tokens and len(sent.attempts) < self._max_batch_size:
+            self._add_token(sent, due.popleft())
+            self._due_sent_at = self._due_sent_at if due else sent.sent_at
+
+    def _add_token(self, sent: SentBatch, attempt: HeadAttempt) -> None:
+        if attempt.draft_ids:
+            del attempt.draft_ids[self._count_free_drafts(sent) :]
+        sent.add_token(attempt)
 
     def _count_free_positions(self, sent: SentBatch) -> int:
         """Return what remains of the urgent window once `sent` is in flight."""
@@ -219,7 +247,7 @@ class MicroBatcher:
         self._batch_count += 1
         if not sent.is_bulk:
             self._urgent_count += sent.position_count
-            self._decode_batch_count += 1
+            self._decode_batch_count += not sent.is_unplanned
         self.drafts.threshold.in_flight_count += sent.draft_count
         self.in_flight[number] = sent
         share = self.prompts.share if sent.is_bulk else 0.0

@@ -13,6 +13,11 @@ class SentBatch(msgspec.Struct, gc=False):
     position_count: int  # Of prompts and replays.
     is_bulk: bool
     draft_count: int = 0
+    is_unplanned: bool = False  # It has only tokens of minimum shares, and does not count against the decode window.
+
+    @property
+    def accepts_tokens(self) -> bool:
+        return not (self.position_count and self.attempts[0].spec.is_isolated)
 
     def can_add(self, attempt: HeadAttempt) -> bool:
         return not self.attempts or not (attempt.spec.is_isolated or self.attempts[0].spec.is_isolated)
