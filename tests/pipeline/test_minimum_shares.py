@@ -1,5 +1,7 @@
 """Streams of a lower class beside the prompts of a higher one, when a pass has a fixed cost. Durations are virtual."""
 
+import itertools
+
 import pytest
 
 from stagewire.config import ComputeConfig, Config, ModelConfig
@@ -17,7 +19,7 @@ DURATION_S = 20
 def measure_streams(cluster, clients, started_at):
     """Return the tokens of `clients` since `started_at`, and their longest gap."""
     series = [[*client.stream.token_times, cluster.world.now] for client in clients]
-    gaps = [end - start for times in series for start, end in zip(times, times[1:], strict=False) if end > started_at]
+    gaps = [end - start for times in series for start, end in itertools.pairwise(times) if end > started_at]
     return len(gaps) - len(clients), max(gaps)
 
 

@@ -32,6 +32,7 @@ class HeadAttempt:
     priority: Priority = Priority.DEFAULT
     is_preemptible: bool = False  # It yields its KV capacity at once.
     is_detached: bool = False  # It has no client. Unless it is preemptible, its reservation still limits admission.
+    is_reservation_deferred: bool = False  # It is preemptible only because another detached attempt reserves blocks.
     readers: list[Reader] = field(default_factory=list)
     is_overdue: bool = False  # Its stream has waited so long for a token that its input yields to no class.
     is_overlapping: bool = False  # As in `PrefixReused`.
@@ -73,6 +74,7 @@ class HeadAttempt:
         self.renewed_at = max((reader.renewed_at for reader in self.readers), default=now)
         self.priority = max((reader.priority for reader in self.readers), default=self.priority)
         if self.readers:
+            self.is_reservation_deferred = False
             self.is_preemptible = all(reader.is_preemptible for reader in self.readers)
             self.is_detached = all(reader.is_detached for reader in self.readers)
 

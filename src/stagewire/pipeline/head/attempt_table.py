@@ -99,6 +99,7 @@ class HeadAttemptTable:
         self._max_running_count = min(DECODE_WINDOW_BYTES // context.backend.activation_bytes, MAX_RUNNING_ATTEMPTS)
         self._waiting: list[HeadAttempt] = []  # For KV capacity.
         self._prefix_order = PrefixOrder()
+        self._reserving_attempt: HeadAttempt | None = None  # The one detached attempt that is not preemptible.
 
     def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
         spec, now = request.spec, self._clock.now()
@@ -305,7 +306,7 @@ class HeadAttemptTable:
     def check_deadlines(self) -> None:
         now, batcher = self._clock.now(), self.batcher
         for attempt in [item for item in self.attempts.values() if now - item.renewed_at > CREDIT_TIMEOUT_S]:
-            attempt.token_limit, attempt.is_preemptible = 0, True
+            attempt.token_limit, attempt.is_preemptible, attempt.is_reservation_deferred = 0, True, False
             if now - attempt.renewed_at > MAX_TOKEN_WAIT_S or not attempt.readers:
                 self._end_attempt(attempt, EndReason.EXPIRED)
         for reader in list(self.reader_table.readers.values()):
@@ -384,7 +385,20 @@ class HeadAttemptTable:
         if self._waiting and any(attempt.base is not None for attempt in self._waiting):
             self._start_waiting_attempts()
 
+    def _assign_detached_reservation(self) -> None:
+        """Each entry node requests one for its oldest detached attempt. Their sum could exceed the capacity.
+
+        So one attempt has it until it ends, and the others follow in the order of their opening.
+        """
+        detached = (item for item in self.attempts.values() if item.is_detached)
+        candidates = [item for item in detached if item.is_reservation_deferred or not item.is_preemptible]
+        if self._reserving_attempt not in candidates:
+            self._reserving_attempt = next(iter(candidates), None)
+        for attempt in candidates:
+            attempt.is_preemptible = attempt.is_reservation_deferred = attempt is not self._reserving_attempt
+
     def _start_waiting_attempts(self) -> None:
+        self._assign_detached_reservation()
         while self._waiting:
             if (attempt := self._choose_waiting_attempt()) is None:
                 return
