@@ -1,18 +1,21 @@
 """The export of spans, against a collector of the test's own."""
 
+import asyncio
 import contextlib
 import os
 import sys
 
 import pytest
-from aiohttp import web
+from aiohttp import ClientSession, web
 from aiohttp.test_utils import TestServer
 
 from stagewire.api.trace_context import read_traceparent
+from stagewire.api.tracing import _create_provider
 from stagewire.entry.records import Outcome
-from stagewire.entry.requests.finish_reporter import FinishedRequest
+from stagewire.entry.requests.finish_reporter import REPLACEMENT_DELAY_S, FinishedRequest
 from stagewire.entry.timeline import Cause, Gap, TimedAttempt, Timeline, encode_timeline
-from tests.support.http_api import serve_scripted_api
+from tests.support.http_api import API_KEY, create_cluster, serve_scripted_api
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 TRACE_ID, PARENT_ID = "4bf92f3577b34da6a3ce929d0e0e4736", "00f067aa0ba902b7"
 TRACEPARENT = f"00-{TRACE_ID}-{PARENT_ID}-01"
@@ -79,6 +82,39 @@ async def test_sampled_requests_are_exported_under_their_parent(monkeypatch):
     offsets_ns = [time_ns - root.start_time_unix_nano for time_ns in (gap.start_time_unix_nano, gap.end_time_unix_nano)]
     assert offsets_ns == pytest.approx([0.75e9, 1.75e9], abs=1e4)
     assert {item.key: item.value.string_value for item in gap.attributes}["stagewire.node_id"] == "stage-id"
+
+
+@pytest.mark.parametrize(("variable", "expected_ms"), [("", 200), ("3000", 3000)])
+def test_export_delay_is_short_unless_it_is_configured(monkeypatch, variable, expected_ms):
+    pytest.importorskip("opentelemetry.exporter.otlp.proto.http")
+    monkeypatch.setenv("OTEL_BSP_SCHEDULE_DELAY", variable)
+    provider = _create_provider("node")
+    [processor] = provider._active_span_processor._span_processors
+    provider.shutdown()
+    assert processor._batch_processor._schedule_delay_millis == expected_ms
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="A request's report ends before its spans are exported.")
+async def test_spans_are_exported_after_a_crash_of_the_reporting_node(monkeypatch):
+    pytest.importorskip("opentelemetry.exporter.otlp.proto.http")
+    monkeypatch.setenv("OTEL_BSP_SCHEDULE_DELAY", "600000")  # The crash precedes the export. A stop flushes the spans.
+
+    def find_reporter():
+        nodes = (node for node in cluster.entries for item in node.read_events() if item["event"] == "request_finished")
+        return next(nodes, None)
+
+    async with serve_collector(monkeypatch) as bodies, ClientSession() as session:
+        with create_cluster() as cluster:
+            body, headers = {"prompt": "Hello", "max_tokens": 2}, {"Authorization": f"Bearer {API_KEY}"}
+            await session.post(
+                f"{cluster.entry_urls[0]}/v1/completions", json=body, headers=headers, raise_for_status=True
+            )
+            cluster.wait_until(find_reporter, "request_finished").kill()
+            await asyncio.sleep(2 * REPLACEMENT_DELAY_S)
+            await asyncio.to_thread(cluster.stop)
+    with expect_symptom():
+        assert bodies
 
 
 async def test_a_refusing_collector_is_logged(monkeypatch):

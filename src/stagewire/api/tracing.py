@@ -22,6 +22,7 @@ ENDPOINT_VARIABLES = ("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", "OTEL_EXPORTER_OTLP_
 PROTOCOL_VARIABLES = ("OTEL_EXPORTER_OTLP_TRACES_PROTOCOL", "OTEL_EXPORTER_OTLP_PROTOCOL")
 PROTOCOL = "http/protobuf"
 HEADER_PARSER_LOGGER = "opentelemetry.util.re"
+EXPORT_DELAY_MS = 200  # A crash loses the spans that wait for their export. The SDK's default is 5 s.
 FLUSH_TIMEOUT_S = 0.5  # At the node's exit, which a silent collector must not delay.
 
 
@@ -82,7 +83,8 @@ def _create_provider(node_id: str) -> Any:
     provider = TracerProvider(
         resource=Resource.create(defaults).merge(OTELResourceDetector().detect()), shutdown_on_exit=False
     )
-    provider.add_span_processor(BatchSpanProcessor(OTLPSpanExporter()))
+    delay_ms = None if os.environ.get("OTEL_BSP_SCHEDULE_DELAY") else EXPORT_DELAY_MS
+    provider.add_span_processor(BatchSpanProcessor(OTLPSpanExporter(), schedule_delay_millis=delay_ms))
     return provider
 
 
