@@ -1,10 +1,13 @@
 """Requests without a client on several entry nodes, which share one pipeline. Durations are virtual."""
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, Config, ModelConfig, StageConfig
+from stagewire.testing.simulation.links import LinkConditions
 from tests.support.simulated_load import (
     assert_no_failure,
+    count_attempts,
     count_refusals,
     create_cluster,
     submit_prompt,
@@ -43,3 +46,16 @@ def test_detached_requests_of_several_entry_nodes_refuse_no_small_prompt_and_com
             cluster.world.run_for(1)
             assert not count_refusals(cluster)
         assert_no_failure(cluster)
+
+
+def test_entry_nodes_that_see_one_idle_stage_do_not_restart_their_requests_repeatedly():
+    with create_cluster(config=replace(CONFIG, model=replace(MODEL, stage_count=3))).start() as cluster:
+        entry_hosts, stage_hosts = ([item.host for item in items] for items in (cluster.entries, cluster.stages))
+        cluster.network.add_conditions(LinkConditions(delay_s=0.05), entry_hosts, stage_hosts)  # Statuses are outdated.
+        clients = [submit_prompt(cluster, 10, 1000, entry=entry) for entry in cluster.entries[:2] * 2]
+        cluster.wait_until(lambda: all(client.stream.texts for client in clients))
+        for client in clients:
+            client.disconnect()
+        cluster.world.run_for(20)
+        assert count_streams(cluster) == len(clients)
+        assert count_attempts(cluster)["preempted"] <= 2

@@ -8,7 +8,7 @@ from stagewire.entry.errors import ABANDONED
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.recovery import Action
-from stagewire.entry.scheduler.stream import Stream, StreamState
+from stagewire.entry.scheduler.stream import AttemptReason, Stream, StreamState
 from stagewire.entry.tenancy.fair_share import UsageTable
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 
@@ -28,7 +28,18 @@ def decide_preemptions(streams: list[Stream], now: float) -> list[tuple[Stream, 
         return [(stream, Action.RESUME) for stream in preempted[:1]]
     running = [stream for stream in streams if stream.state is not StreamState.PREEMPTED]
     excess = running[max(1, len(running) + idle_count) :]
-    return [(stream, Action.PREEMPT) for stream in excess if now - stream.detached_since > settings.RECONNECT_TIME_S]
+    return [(stream, Action.PREEMPT) for stream in excess if _can_preempt(stream, now)]
+
+
+def _can_preempt(stream: Stream, now: float) -> bool:
+    """Entry nodes that see one idle stage all resume a request, and would all preempt it again at their next check.
+
+    So a resumed attempt has a minimum duration. It differs by node, so that the later nodes see the excess end.
+    """
+    attempt, (index, count) = stream.attempt, stream.pool.node.rank
+    if attempt is not None and attempt.reason is AttemptReason.PREEMPTED:
+        return now - max(attempt.opened_at, stream.detached_since) > settings.RECONNECT_TIME_S * (1 + index / count)
+    return now - stream.detached_since > settings.RECONNECT_TIME_S
 
 
 def abandon_excess(streams: Collection[Stream], record: RequestRecord, usage: UsageTable, now: float) -> None:
