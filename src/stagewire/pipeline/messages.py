@@ -37,6 +37,8 @@ MAX_STALL_FACTOR = 3 / 2  # Of a prompt's own time: its longest planned wait, if
 # and handles them with warm caches. Clocks that disagree only lose that gain.
 TOKEN_SLOT_S = 0.01
 MIN_COSTLY_POSITIONS = 4096
+# What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
+MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
 REWRITTEN_BLOCKS = 2  # At the end of a prompt, which a chat template may render differently in the next turn.
 
 Location = tuple[NodeId, ...]  # For each stage index, a node that stores a request's KV blocks of that stage.

@@ -9,6 +9,7 @@ from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.model_pool import ModelPool, NodeState
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.routing import (
+    Route,
     estimate_next_token,
     is_much_slower,
     measure_shared_load,
@@ -17,7 +18,7 @@ from stagewire.entry.scheduler.routing import (
 )
 from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_STALL_FACTOR, MAX_TOKEN_WAIT_S
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_STALL_FACTOR, MAX_TOKEN_WAIT_S, MAX_URGENT_POSITIONS
 
 
 class Action(enum.Enum):
@@ -185,9 +186,11 @@ def _decide_move(attempt: Attempt, peers: list[PipelineView], neighbors: list[At
     stream, is_draining = attempt.stream, attempt.view.status.is_draining
     median = _get_median(peers)
     if not is_draining and _is_urgent_input(attempt):
-        if now - attempt.slow_since < settings.URGENT_EVIDENCE_S:
+        # Earlier moves delay the next one (S8). They do not raise its required gain, which is small for the last inputs.
+        is_recent = now - attempt.opened_at < settings.URGENT_EVIDENCE_S * (1 + stream.move_count)
+        if is_recent or now - attempt.slow_since < settings.URGENT_EVIDENCE_S:
             return None
-        return _decide_input_move(attempt, settings.URGENT_EVIDENCE_S * (1 + stream.move_count), now)
+        return _decide_input_move(attempt, NOTICEABLE_DELAY_S, now)
     # After a single fault only one pipeline is empty, and new requests fill it with no further pause.
     is_crowded = _can_spread(attempt) and sum(_is_less_crowded(attempt, peer) for peer in peers) > max(
         1, len(peers) / 6
@@ -259,7 +262,8 @@ def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decis
     own = estimate_next_token(attempt.view, stream, now, attempt)
     remaining_s = own.total_s
     min_gain_s += settings.ESTIMATE_ERROR * own.total_s + attempt.view.status.ring_time_s
-    for target, estimate, _ in rank_pipelines(stream, views, now) if remaining_s > min_gain_s else ():
+    routes = rank_pipelines(stream, views, now) if remaining_s > min_gain_s else []
+    for target, estimate, _ in _sort_by_backlog(stream, routes) if _is_urgent_input(attempt) else routes:
         overtaken_wait_s = MAX_TOKEN_WAIT_S - estimate.slack_s  # The longest of the inputs that it would delay.
         if is_draining and own.total_s < MAX_QUEUE_TIME_S and is_much_slower(estimate.total_s, own.total_s):
             continue  # The drain waits for longer than that.
@@ -267,6 +271,17 @@ def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decis
         if remaining_s - wait_s > min_gain_s:
             return Decision(Action.MOVE, target)
     return Decision(Action.STAY)
+
+
+def _sort_by_backlog(stream: Stream, routes: list[Route]) -> list[Route]:
+    """A route's cost counts each overtaken input once, so it would send all replays ahead of the one longest prompt."""
+
+    def get_rank(route: Route) -> tuple[int, bool, float]:
+        view, estimate, _ = route
+        finish_s = view.backlog_count * estimate.position_time_s + estimate.service_s
+        return stream.history.count_failures(view), view.wiring.site != stream.pool.node.site, finish_s
+
+    return sorted(routes, key=get_rank)
 
 
 def _is_worth_move(attempt: Attempt, other: PipelineView) -> bool:
@@ -291,7 +306,15 @@ def _is_less_crowded(attempt: Attempt, other: PipelineView) -> bool:
         view.sequence_count > ratio * (other.sequence_count + 1)
         and view.token_time_s > ratio * other.next_token_time_s
         and other.wiring.site in (view.wiring.site, attempt.stream.pool.node.site)
+        and not _has_older_input(other, attempt)
     )
+
+
+def _has_older_input(view: PipelineView, attempt: Attempt) -> bool:
+    """The replay of a stream that moves to `view` would delay a long input that has waited since before `attempt`."""
+    age_s = view.received_at - attempt.opened_at
+    inputs = (item for item in view.status.prefills if item.priority >= attempt.stream.priority)
+    return any(item.position_count > MAX_URGENT_POSITIONS and item.waited_s > age_s for item in inputs)
 
 
 def _has_much_slower_tokens(view: PipelineView, other: PipelineView) -> bool:

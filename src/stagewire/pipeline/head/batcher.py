@@ -6,14 +6,13 @@ from collections.abc import Callable
 from itertools import accumulate
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
-from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import FRAME_OVERHEAD_S, NOTICEABLE_DELAY_S, PipelineCost
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.draft_planner import DraftPlanner
 from stagewire.pipeline.head.prompt_pacer import DecodePlan, PromptPacer
 from stagewire.pipeline.head.sent_batch import SentBatch
 from stagewire.pipeline.head.token_gate import ROUND_TIME_S, TokenGate
-from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_URGENT_POSITIONS
 from stagewire.pipeline.stage_messages import Batch
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.interface import Clock
@@ -21,8 +20,6 @@ from stagewire.transport.interface import Clock
 # The decode lane carries both windows, and cannot overflow its mailbox.
 DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
 URGENT_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8  # For short replays. Drafts may use half of it.
-# What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
-MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
 
 
 class MicroBatcher:
