@@ -9,6 +9,7 @@ from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.model_pool import ModelPool, NodeState
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.routing import (
+    Estimate,
     Route,
     estimate_next_token,
     is_much_slower,
@@ -186,7 +187,7 @@ def _decide_move(attempt: Attempt, peers: list[PipelineView], neighbors: list[At
     stream, is_draining = attempt.stream, attempt.view.status.is_draining
     median = _get_median(peers)
     if not is_draining and _is_urgent_input(attempt):
-        # Earlier moves delay the next one (S8). They do not raise its required gain, which is small for the last inputs.
+        # Earlier moves delay the next one (S8). They do not raise its required gain, as the last gains are small.
         is_recent = now - attempt.opened_at < settings.URGENT_EVIDENCE_S * (1 + stream.move_count)
         if is_recent or now - attempt.slow_since < settings.URGENT_EVIDENCE_S:
             return None
@@ -254,32 +255,41 @@ def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decis
     """Move an attempt that has no token, if that shortens the longest wait that it affects by `min_gain_s`.
 
     The gain must also exceed the error of its estimate, which grows with the input's length, and a lap of each
-    pipeline: the move discards the chunks in flight, and the target's stages must open it first.
+    pipeline: the move discards the chunks in flight, and the target's stages must open it first. An urgent input
+    that is queued loses no work, so it needs no margin for its own time, up to `MAX_QUEUE_TIME_S`.
     """
     stream, views, is_draining = attempt.stream, attempt.stream.list_alternatives(), attempt.view.status.is_draining
     if attempt.is_fetching and not is_draining:  # A new fetch would wait for the same sources.
         views = [other for other in views if stream.locations.get(other.location)]
     own = estimate_next_token(attempt.view, stream, now, attempt)
-    remaining_s = own.total_s
-    min_gain_s += settings.ESTIMATE_ERROR * own.total_s + attempt.view.status.ring_time_s
+    remaining_s, is_urgent = own.total_s, _is_urgent_input(attempt)
+    exempt_s = min(own.service_s, MAX_QUEUE_TIME_S) if is_urgent and own.queue_s else 0.0
+    min_gain_s += settings.ESTIMATE_ERROR * (own.total_s - exempt_s) + attempt.view.status.ring_time_s
     routes = rank_pipelines(stream, views, now) if remaining_s > min_gain_s else []
-    for target, estimate, _ in _sort_by_backlog(stream, routes) if _is_urgent_input(attempt) else routes:
+    for target, estimate, _ in _sort_by_backlog(stream, routes) if is_urgent else routes:
         overtaken_wait_s = MAX_TOKEN_WAIT_S - estimate.slack_s  # The longest of the inputs that it would delay.
         if is_draining and own.total_s < MAX_QUEUE_TIME_S and is_much_slower(estimate.total_s, own.total_s):
             continue  # The drain waits for longer than that.
         wait_s = max(estimate.total_s + target.status.ring_time_s, overtaken_wait_s - (now - stream.waiting_since))
+        if is_urgent and stream.is_replay:  # It must gain more than it delays the end of the longer backlog.
+            excess_s = _estimate_backlog_end(target, estimate) - attempt.view.backlog_count * own.position_time_s
+            wait_s += min(max(0.0, excess_s), estimate.service_s)
         if remaining_s - wait_s > min_gain_s:
             return Decision(Action.MOVE, target)
     return Decision(Action.STAY)
+
+
+def _estimate_backlog_end(view: PipelineView, estimate: Estimate) -> float:
+    """Return the seconds until `view` has finished all inputs, if it also gets that of `estimate`."""
+    return view.backlog_count * estimate.position_time_s + estimate.service_s
 
 
 def _sort_by_backlog(stream: Stream, routes: list[Route]) -> list[Route]:
     """A route's cost counts each overtaken input once, so it would send all replays ahead of the one longest prompt."""
 
     def get_rank(route: Route) -> tuple[int, bool, float]:
-        view, estimate, _ = route
-        finish_s = view.backlog_count * estimate.position_time_s + estimate.service_s
-        return stream.history.count_failures(view), view.wiring.site != stream.pool.node.site, finish_s
+        view, end_s = route.view, _estimate_backlog_end(route.view, route.estimate)
+        return stream.history.count_failures(view), view.wiring.site != stream.pool.node.site, end_s
 
     return sorted(routes, key=get_rank)
 
