@@ -20,3 +20,12 @@ group of two, one member's absence excluded a run, but fenced nothing. That memb
 
 **Cost.** While a shard has several open groups, as after a partition, a keyed prompt waits for one more round trip and two more fsyncs. A group
 of which too few members answer cannot be fenced, so a best-effort key can still run twice there.
+
+**Open.** If two entry nodes lose their link and each gets a new partner, each fences its own copy, and a key runs on both sides. Each
+side is identical to a cluster of two that has lost one machine and got another. Letting only one fixed member exclude a key would refuse
+half of all own keys after that ordinary fault, until `forget`. See `test_key_runs_once_if_two_separated_nodes_each_get_a_new_partner`.
+
+**Starved members.** On 11 cores, one of three runs of that benchmark still failed `durability`, with 208 failed writes. Its logs were not kept. The
+likely cause is a best-effort key that was accepted in a new group while its first group's members only lacked CPU time. Such a key now gets 503 while all
+silent members are alive and one reports stalls. The cost is that these prompts wait for the stalls to end, also beside a broken link. See
+`test_best_effort_key_does_not_run_twice_beside_members_that_are_only_starved`.

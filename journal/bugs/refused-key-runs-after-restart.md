@@ -12,3 +12,6 @@ trusts only the shards that have had generation 0. This needs no new field, and 
 **Test.** `test_refused_key_stays_refused_after_its_node_restarts` in `tests/entry/test_entry_census.py`.
 
 **Cost.** A node that starts while a group is blocked refuses callers' own keys in the shards that began during an earlier outage.
+
+**Open.** If the partition precedes the first prompt, no view tells of the silent nodes, and a restart forgets their number. Counting the
+silent seeds instead would refuse own keys for good in a cluster that starts with two of five. An expected failure in the same file shows it.

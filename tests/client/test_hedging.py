@@ -1,17 +1,20 @@
 """A request keeps its connection while it is sent again, and uses the first success."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
 from stagewire.api.body_reader import SMALL_BODY_BYTES
 from stagewire.client import AsyncClient, StatusError, event_stream, hedging, http_call, liveness
-from stagewire.client.entry_monitor import Health
+from stagewire.client.entry_monitor import Entry, Health
 from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
 from tests.support.transport import wait_until
 
-LARGE_BODY_XFAIL = pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a large body is not hedged")
+NO_HEDGE_XFAIL = pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a hedge needs a small body and a failed probe"
+)
 
 
 async def start_call(client, entries, body=b"{}"):
@@ -57,6 +60,15 @@ async def test_unstored_answer_is_fetched_past_a_frozen_node_behind_a_load_balan
     ):
         assert (await (await start_call(client, entries, b'{"store": false}'))).body == b"answer"
     assert len({request.headers["Idempotency-Key"] for request in entries.requests}) == 1
+
+
+async def test_stored_prompt_is_not_hedged(monkeypatch):
+    monkeypatch.setattr(http_call, "HEDGE_INTERVAL_S", 0.01)
+    async with serve_scripts(["wait", b"answer"], entry_count=1) as entries, AsyncClient(entries.urls) as client:
+        call = await start_call(client, entries)
+        await asyncio.wait([call], timeout=0.1)
+        entries.is_released.set()
+        assert (await call).body == b"answer" and len(entries.requests) == 1
 
 
 @pytest.mark.parametrize("first_scripts", [[], [[*ALL_FRAMES[:3], "reset"]]])
@@ -119,13 +131,33 @@ async def test_stream_passes_a_frozen_node_behind_two_load_balancers(monkeypatch
             assert await stream.read_text() == "".join(TEXTS)
 
 
-@pytest.mark.parametrize("padding_bytes", [0, pytest.param(SMALL_BODY_BYTES, marks=LARGE_BODY_XFAIL)])
-async def test_stored_answer_is_fetched_past_a_frozen_node_behind_a_load_balancer(monkeypatch, padding_bytes):
+@pytest.mark.parametrize(
+    ("padding_bytes", "has_failed_probe"),
+    [
+        (0, True),
+        pytest.param(SMALL_BODY_BYTES, True, marks=NO_HEDGE_XFAIL),
+        pytest.param(0, False, marks=NO_HEDGE_XFAIL),
+    ],
+)
+async def test_stored_answer_is_fetched_past_a_frozen_node_behind_a_load_balancer(
+    monkeypatch, padding_bytes, has_failed_probe
+):
     monkeypatch.setattr(http_call, "HEDGE_INTERVAL_S", 0.05)
+    monkeypatch.setattr(liveness, "LIVENESS_INTERVAL_S", 60)
     async with serve_scripts(["hang"], [b"answer"], entry_count=1) as entries, AsyncClient(entries.urls) as client:
-        call = await start_call(client, entries, b"{}" + b" " * padding_bytes)
+        call, pool = await start_call(client, entries, b"{}" + b" " * padding_bytes), client._get_pool()
+        if has_failed_probe:
+            monkeypatch.setattr(pool.monitor._session, "get", Mock(side_effect=TimeoutError))
+            await pool.monitor.start_probe(pool.entries[0])
         with expect_symptom(TimeoutError):
-            assert (await asyncio.wait_for(call, 1 if padding_bytes else 20)).body == b"answer"
+            assert (await asyncio.wait_for(call, 20 if has_failed_probe and not padding_bytes else 1)).body == b"answer"
+
+
+@pytest.mark.parametrize(
+    ("round_trips_s", "expected"), [([], False), ([0.6, 0.9], False), ([0.01, 0.6], True), ([2.0], True)]
+)
+def test_distance_is_no_congestion(round_trips_s, expected):
+    assert Entry("url", round_trips_s=round_trips_s).is_congested == expected
 
 
 async def test_hedges_of_a_resume_do_not_wait_for_each_other(monkeypatch):

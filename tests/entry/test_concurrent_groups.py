@@ -10,7 +10,7 @@ from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.ids import get_shard
 from stagewire.entry.request_log.views import TimedView, create_first_view
 from stagewire.testing.checks import find_repeated_runs
-from tests.support.entry import EntryCluster
+from tests.support.entry import EntryCluster, create_key_in_shard, list_hosts
 from tests.support.histories import build_stream
 from tests.support.request_log import RETENTION_S, LogCluster
 
@@ -99,3 +99,22 @@ def test_attempt_during_a_failed_acceptance_is_no_second_run():
         ):
             events = sorted([attempt, evidence, failure], key=lambda event: event["time"])
             assert find_repeated_runs([stream], events, [])
+
+
+def test_best_effort_key_does_not_run_twice_beside_members_that_are_only_starved():
+    with EntryCluster().start(entry_count=5) as cluster:
+        first, *_, other = cluster.entries
+        cluster.accept_request(first, "key", is_idempotent=True, max_tokens=1)
+        cluster.world.run_for(2)
+        sides = list_hosts(cluster.entries[:3]), list_hosts(cluster.entries[3:])
+        cluster.network.partition(*sides)  # The stages still report all of them as alive.
+        cluster.world.run_for(10)
+        for entry in 2 * cluster.entries:
+            entry.process.run(entry.node.service.actor.system.membership.report_stall, 1.0)
+        cluster.world.run_for(5)
+        key = create_key_in_shard("key")
+        assert cluster.accept_request(first, key, is_idempotent=True, max_tokens=1)
+        with pytest.raises(UnavailableError, match="cannot tell whether"):
+            cluster.accept_request(other, key, is_idempotent=True, max_tokens=1)
+        cluster.world.run_for(40)
+        assert cluster.accept_request(other, create_key_in_shard(key), is_idempotent=True)

@@ -120,3 +120,31 @@ def test_refused_key_stays_refused_after_its_node_restarts():
         restarted = cluster.restart_entry(side[0])
         cluster.world.run_for(10)
         assert submit_own_key(cluster, restarted) is None
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="until the first group, the node count is only in memory")
+def test_key_runs_once_after_a_restart_in_a_partition_that_precedes_the_first_prompt():
+    with EntryCluster().start(entry_count=5) as cluster:
+        side, others = cluster.entries[:2], cluster.entries[2:]
+        cluster.network.partition(list_hosts(side), list_hosts(others))
+        cluster.world.run_for(10)
+        assert submit_own_key(cluster, others[0])
+        assert submit_own_key(cluster, side[0]) is None
+        restarted = cluster.restart_entry(side[0])
+        cluster.world.run_for(10)
+        with expect_symptom():
+            assert submit_own_key(cluster, restarted) is None
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each side is identical to a cluster that lost one node")
+def test_key_runs_once_if_two_separated_nodes_each_get_a_new_partner():
+    with EntryCluster().start(entry_count=2) as cluster:
+        first, second = cluster.entries
+        cluster.create_groups(first, ["key"])
+        cluster.network.partition([first.host, "entry-2"], [second.host, "entry-3"])
+        for index in (2, 3):
+            cluster.start_entry(host=f"entry-{index}")
+        cluster.world.run_for(15)
+        run_count = count_runs(cluster, [first, second])
+        with expect_symptom():
+            assert run_count <= 1

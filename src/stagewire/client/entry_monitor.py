@@ -126,6 +126,7 @@ class Entry:
     chunk_received_at: float = -math.inf
     probed_at: float = -math.inf  # When its last probe ended.
     answered_at: float = -math.inf  # When it last answered a probe.
+    failed_at: float = -math.inf  # When a probe last got no answer.
     probe_started_at: float = math.inf  # Of the probe that is outstanding.
     checked_at: float = 0.0  # When the last check of its silence ended.
     fallback_ends_at: float = 0.0  # Until then it is not suspected for being unhealthy.
@@ -140,6 +141,12 @@ class Entry:
     @property
     def is_measured(self) -> bool:
         return len(self.round_trips_s) >= _MIN_SAMPLE_COUNT
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether its latest round trip exceeds what its distance explains, including a handshake."""
+        distance_s = min([*self.round_trips_s, 2 * MAX_NETWORK_ROUND_TRIP_S])
+        return bool(self.round_trips_s) and self.round_trips_s[-1] > distance_s + MAX_NETWORK_ROUND_TRIP_S
 
     @property
     def probe_interval_s(self) -> float:
@@ -246,6 +253,15 @@ class EntryMonitor:
         if entry.probe_task is None or entry.probe_task.done():
             entry.probe_task = asyncio.create_task(self._probe_entry(entry))
         return entry.probe_task
+
+    def may_hedge(self, entry: Entry) -> bool:
+        """Return whether a duplicate may get past a frozen node behind `entry`, and would not add to an overload.
+
+        One of several URLs is usually a single node, whose stalls explain a late response unless a probe has failed.
+        """
+        now = monotonic()
+        is_stalling = len(self._entries) > 1 and entry.predict_stall_s(now) > MAX_TOLERATED_STALL_S
+        return not entry.is_congested and (not is_stalling or now - entry.failed_at < MAX_STALL_MEMORY_S)
 
     def get_shared_delay_s(self) -> float:
         """Return by how much most nodes currently answer late. A single URL may hide both live and frozen nodes."""
@@ -375,6 +391,8 @@ class EntryMonitor:
         entry.probed_at, entry.probe_started_at = monotonic(), math.inf
         if entry.health != Health.UNREACHABLE:
             entry.answered_at = entry.probed_at
+        else:
+            entry.failed_at = entry.probed_at
         entry.unhealthy_count = entry.unhealthy_count + 1 if Health.UNREACHABLE < entry.health < Health.HEALTHY else 0
         if entry.unhealthy_count > 1:
             timeout_s = MAX_SILENCE_S + self._get_silence_allowance_s()

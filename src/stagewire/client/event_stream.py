@@ -16,7 +16,7 @@ import msgspec
 from stagewire.api.body_reader import MAX_BODY_BYTES
 from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER
 from stagewire.api.sse import DIGEST_HEADER, RESUME_STATE_HEADER
-from stagewire.client.entry_monitor import CONNECTION_ERRORS, MAX_NETWORK_ROUND_TRIP_S, Entry, EntryMonitor, Health
+from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.events import EventOrder, EventParser, ServerEvent
@@ -223,10 +223,7 @@ class EventStream:
     async def _send_request(
         self, entry: Entry, path: str, body: bytes | None, headers: Mapping[str, str]
     ) -> aiohttp.ClientResponse:
-        """The monitor detects no frozen node behind a load balancer, so a POST without a response is hedged.
-
-        While the URL's probes are late, its link or its node is overloaded, and a hedge would only add to that.
-        """
+        """The monitor detects no frozen node behind a load balancer, so a POST without a response is hedged."""
         url = entry.url
         send = functools.partial(
             self._pool.session.request,
@@ -243,7 +240,7 @@ class EventStream:
         hedge_lock, accepted_hedges = asyncio.Lock(), list[aiohttp.ClientResponse]()
 
         async def send_hedge() -> aiohttp.ClientResponse | None:
-            if entry.round_trips_s and entry.round_trips_s[-1] > MAX_NETWORK_ROUND_TRIP_S:
+            if not self._pool.monitor.may_hedge(entry):
                 return None
             async with contextlib.nullcontext() if self.request_id else hedge_lock:
                 response = await send("GET" if is_by_id else "POST", url + path, data=body)

@@ -19,6 +19,10 @@ from stagewire.client.submission_retry import SubmissionRetry
 HEDGE_INTERVAL_S = 15.0  # An answer with `store: false` is erased after 60 s, so four hedges can fetch it.
 
 
+class _StoreFlag(msgspec.Struct):
+    store: bool | None = None
+
+
 class HttpCall:
     """A prompt's attempt on a suspected node stays open until another node has the prompt.
 
@@ -43,6 +47,7 @@ class HttpCall:
         self._is_generation = method == "POST" and self._route.name != "cancel"
         self._timeout_s = max(CALL_TIMEOUT_S, resume_timeout_s if self._is_generation else 0.0)
         self._retry = SubmissionRetry(resume_timeout_s, headers.get(IDEMPOTENCY_HEADER, ""))
+        self._started_at = monotonic()
         self._has_server_error = False  # A write may take effect despite its 503.
         self._sent_entry: Entry | None = None  # Of the current attempt, once that has a connection.
         self._suspected_attempts: dict[Entry, asyncio.Task[HttpResponse]] = {}
@@ -100,11 +105,16 @@ class HttpCall:
             self._suspected_attempts.popitem()[1].cancel()
 
     async def _send_hedge(self) -> HttpResponse | None:
-        """Large bodies are not hedged, because their repeated uploads would saturate a slow link."""
-        if self._sent_entry is None or get_upload_time_s(self._body):
+        """Large bodies are not hedged, because their repeated uploads would saturate a slow link.
+
+        A hedge takes its request over, so a stored call is hedged only after a probe has met a silent node.
+        """
+        if (entry := self._sent_entry) is None or get_upload_time_s(self._body):
+            return None
+        if (entry.failed_at < self._started_at or entry.is_congested) and _is_stored(self._body or b""):
             return None
         async with self._pool.session.post(
-            self._sent_entry.url + self._path,
+            entry.url + self._path,
             data=self._body,
             headers=self._headers,
             trace_request_ctx={"handle_sending": self._retry.record_sending},
@@ -162,6 +172,13 @@ class HttpCall:
             return _create_deletion_response(self._route)
         self._has_server_error |= error.is_retryable
         raise error
+
+
+def _is_stored(body: bytes) -> bool:
+    try:
+        return msgspec.json.decode(body.decode("utf-8-sig"), type=_StoreFlag, strict=False).store is not False
+    except (UnicodeError, msgspec.DecodeError, RecursionError):
+        return True  # The entry node refuses it.
 
 
 def _create_deletion_response(route: PurePosixPath) -> HttpResponse:

@@ -118,7 +118,9 @@ class EntryService:
 
         async def search_groups(unread_ids: list[str]) -> bool:
             search = await self._key_search.search_key(key, unread_ids)
-            return bool(search.acceptance or search.has_tombstone or (search.doubt and not has_doubt))
+            return bool(
+                search.acceptance or search.has_tombstone or search.is_starved or (search.doubt and not has_doubt)
+            )
 
         if is_idempotent and location.existing is None:
             search = await self._key_search.search_key(key, location.unread_ids)
@@ -127,7 +129,7 @@ class EntryService:
                     raise create_majority_error(key)
                 if search.acceptance:
                     return await self._resumer.resume_accepted(record, resume, search.acceptance)
-                if search.doubt and not (record.is_key_best_effort or search.is_tie):
+                if search.is_starved or (search.doubt and not (record.is_key_best_effort or search.is_tie)):
                     message = f"cannot tell whether the idempotency key has already run: {search.doubt}"
                     raise UnavailableError("insufficient_entry_nodes", message)
             except UnavailableError as error:

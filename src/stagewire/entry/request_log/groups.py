@@ -102,6 +102,13 @@ class GroupMonitor:
     def is_forgotten(self, view: View, member: Member) -> bool:
         return (view.view_id, member.store_id) in self._stores.forgotten_members
 
+    def is_starved(self, view: View) -> bool:
+        """Return whether a lack of CPU time, and no loss or partition, explains why the group does not answer."""
+        stores = self._stores
+        node_ids = [peer.node_id for peer in stores.peers.values() if view.get_member(peer.store_id)]
+        is_alive = all(map(stores.is_reported_alive, self.list_missing_members(view)))
+        return is_alive and stores.get_stall_allowance_s(node_ids) > 0
+
     def count_silent_members(self, view: View) -> int:
         return sum(not self.is_forgotten(view, each) for each in self.list_missing_members(view))
 

@@ -26,6 +26,7 @@ class SearchResult:
     has_tombstone: bool = False
     doubt: str | None = None  # Why a run that was not found may exist, with the remedy.
     is_tie: bool = False  # The only doubt is a group that the silent half of the entry nodes may have created.
+    is_starved: bool = False  # A group in doubt will answer once its members get CPU time.
 
 
 class KeySearch:
@@ -43,6 +44,7 @@ class KeySearch:
             next((each.acceptance for each in results if each.acceptance), None),
             any(each.has_tombstone for each in results),
             next((each.doubt for each in results if each.doubt), None),
+            is_starved=any(each.is_starved for each in results),
         )
         if result.doubt is None and (competing_nodes := self.census.find_competing_nodes(key)):
             result.doubt, result.is_tie = competing_nodes
@@ -86,7 +88,8 @@ class KeySearch:
             doubt = self._groups.describe_group(view).message
         elif self._pending_imports.is_pending(group_id):
             doubt = f"group {group_id} of the request log is importing the rows of an entry node; retry"
-        return SearchResult(acceptance, _has_tombstone(traces), doubt)
+        is_starved = doubt is not None and self._groups.is_starved(view)
+        return SearchResult(acceptance, _has_tombstone(traces), doubt, is_starved=is_starved)
 
 
 def create_majority_error(request_id: str) -> UnavailableError:
