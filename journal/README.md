@@ -22,6 +22,7 @@ A file describes the code at the time it was written, so its paths and figures m
 - [Actor lanes and dispatch](actor-lanes.md)
 - [Routes: how a node finds out how it is reached](routes.md)
 - [Circuits: connections that outlive their relay](relay-circuits.md)
+- [Routes for a pair of nodes and a direction](pair-routes.md)
 - [An event log that never blocks](event-log.md)
 - [A node's start-up time and memory](node-startup.md)
 
@@ -46,6 +47,7 @@ A file describes the code at the time it was written, so its paths and figures m
 ## The pipeline
 
 - [The cost of a hop](data-path.md)
+- [What a stage's work grows with](stage-costs.md)
 - [Prefill order, window and striping](prefill-scheduling.md). Partly superseded by [scheduler.md](scheduler.md).
 - [A queued pass for real models](queued-real-passes.md)
 - [Several tokens for each lap](speculation.md)
@@ -92,6 +94,8 @@ A file describes the code at the time it was written, so its paths and figures m
 
 - [Replicating the request log in groups with agreed views](request-log-groups.md)
 - [View changes under load](view-change-load.md)
+- [How many view changes run together, and reads during a seal](view-change-pacing.md)
+- [What an absent row proves to an old disk](old-disk-evidence.md)
 - [Merging two histories of a group](request-log-merge.md)
 - [Every place where the request log's protocol deletes a row](request-log-deletions.md)
 - [What a store deletes, and its proof](store-deletions.md)
@@ -108,6 +112,7 @@ A file describes the code at the time it was written, so its paths and figures m
 ## The HTTP API and its clients
 
 - [Writing tokens to clients](http-streaming.md)
+- [What an entry node's work grows with](entry-node-costs.md)
 - [Bounding what a request can cost](http-request-limits.md). Its rule for unknown parameters is superseded: they now get 400.
 - [Output limits and item references](client-defaults.md). Its output limits are superseded by [kv-tiers.md](kv-tiers.md).
 - [How the client leaves a failed entry node](client-failover.md). Partly superseded by [silent-entry-node.md](silent-entry-node.md) and [drivers-on-groups.md](drivers-on-groups.md).
