@@ -26,3 +26,18 @@ async def test_node_repairs_the_damage_that_a_backup_finds(tmp_path):
         await create_backup(data_directory, tmp_path / "backup")
     async with open_log(tmp_path / "backup") as log:
         assert await log.read_registers(["key"]) == [answer]
+
+
+async def test_node_repairs_a_row_whose_checksum_only_a_backup_has_checked(tmp_path):
+    async with open_log(data_directory := tmp_path / "data") as log:
+        await log.write_registers([create_answer("damaged", b"unique body"), answer := create_answer("key")])
+    path = data_directory / DATABASE_NAME
+    path.write_bytes(path.read_bytes().replace(b"unique body", b"unique bodz"))
+    async with open_log(data_directory) as log, serve_backups(log.disk, data_directory, log.store.request_damage_check):
+        with pytest.raises(BackupError, match="checksum"):
+            await create_backup(data_directory, tmp_path / "backup")
+        await asyncio.wait_for(log.store.damage_detected.wait(), 30)
+        await log.store.probe_disk()
+        await create_backup(data_directory, tmp_path / "backup")
+    async with open_log(tmp_path / "backup") as log:
+        assert await log.read_registers(["damaged", "key"]) == [answer]

@@ -98,8 +98,10 @@ class Maintenance:
         truncated_at = clock.now()
         while True:
             await wait_for_event(clock, store.damage_detected, MAINTENANCE_INTERVAL_S)
-            with suppress(DiskError):
-                await self._erase_expired_rows()
+            for skips_large in (False, True):  # A full disk may lack the space to erase a large row.
+                with suppress(DiskError):
+                    await self._erase_expired_rows(skips_large)
+                    break
             with suppress(DiskError):
                 if not store.is_writable:
                     await self.recover_store()
@@ -118,7 +120,7 @@ class Maintenance:
                 if (state := self._rows.groups.get(view.group_id)) is None or state.view.view_id != view.view_id:
                     self._handle_view(view)
 
-    async def _erase_expired_rows(self) -> None:
+    async def _erase_expired_rows(self, skips_large: bool) -> None:
         previous_keys: list[tuple[str, str]] = []
         while self._views.active_views:
             times_ms = {
@@ -126,7 +128,9 @@ class Maintenance:
                 for group_id, view in self._views.active_views.items()
                 if (state := self._rows.groups.get(group_id)) and state.view.history_id == view.history_id
             }
-            keys = await self._store.run_transaction(partial(tables.list_expired_keys, times_ms=times_ms))
+            keys = await self._store.run_transaction(
+                partial(tables.list_expired_keys, times_ms=times_ms, skips_large=skips_large)
+            )
             if not keys or keys == previous_keys:  # A page that cannot be erased must not delay the other work.
                 return
             previous_keys = keys

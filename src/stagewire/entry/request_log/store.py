@@ -203,7 +203,7 @@ class Store:
 
     async def _check_database(self) -> None:
         try:
-            await self._confirm_damage(partial(self._disk.run_transaction, _check_integrity, durable=False))
+            await self._confirm_damage(partial(self._disk.run_transaction, integrity.verify_database, durable=False))
         except CorruptionError as error:
             self._record_damage(error)
         except DiskError as error:
@@ -309,7 +309,7 @@ class Store:
             return await self._disk.run_transaction(function, durable=False, reserve_fraction=reserve_fraction)
 
     def request_damage_check(self) -> None:
-        """Stop serving until SQLite has checked the whole file, and repair what it finds."""
+        """Stop serving until the whole file has been checked, and repair what that finds."""
         self._handle_disk_error(CorruptionError("a backup has found damage"))
 
     def _handle_disk_error(self, error: DiskError) -> None:
@@ -331,11 +331,6 @@ class Store:
             self._renew_incarnation()
             self.damage_detected.set()
             self.handle_status_change()
-
-
-def _check_integrity(connection: sqlite3.Connection) -> None:
-    if problem := index_checks.find_problem(connection):
-        raise sqlite3.DatabaseError(problem)
 
 
 def _encode_values(values: dict[str, object]) -> dict[str, bytes]:

@@ -409,12 +409,16 @@ def delete_key_rows(connection: sqlite3.Connection, segment_id: str, keys: Seque
     return len(row_ids)
 
 
-def list_expired_keys(connection: sqlite3.Connection, times_ms: dict[str, int]) -> list[tuple[str, str]]:
+def list_expired_keys(
+    connection: sqlite3.Connection, times_ms: dict[str, int], *, skips_large: bool = False
+) -> list[tuple[str, str]]:
     """Return one page of the group ids and keys whose content has expired by each segment's time in `times_ms`."""
     source = (
         f"json_each(?) AS times CROSS JOIN {_BY_EXPIRY} ON group_id = times.key "
         f"AND state = {RowState.DECIDED} AND expires_at_ms <= times.value"
     )
+    if skips_large:
+        source += f" AND length(body) < {MAX_DELETE_BYTES}"
     items = _list_deletion_page(connection, f"json_array(group_id, {_KEY_TEXT})", source, [_encode_json(times_ms)])
     return [(get_group_id(segment_id), key) for segment_id, key in items]
 
