@@ -19,3 +19,5 @@ healthy calls over, which caused false 429s. An absolute limit of 0.5 s disabled
 **Cost.** The chance of a pause of over 30 s is smaller, and not zero: about 1 in 3 to the power of 11 with three nodes.
 
 **Open.** A stored call still waits if its body is large, or if no probe reaches the frozen node (expected failures).
+
+Allowing for distance alone made the burst of small prompts take 62 s again, because all its probes were slow. Slow probes now also need a failed one: 33 s.

@@ -257,11 +257,14 @@ class EntryMonitor:
     def may_hedge(self, entry: Entry) -> bool:
         """Return whether a duplicate may get past a frozen node behind `entry`, and would not add to an overload.
 
-        One of several URLs is usually a single node, whose stalls explain a late response unless a probe has failed.
+        Unless a probe has failed, a slow link explains a late response. So do the stalls of one of several URLs,
+        which is usually a single node.
         """
         now = monotonic()
         is_stalling = len(self._entries) > 1 and entry.predict_stall_s(now) > MAX_TOLERATED_STALL_S
-        return not entry.is_congested and (not is_stalling or now - entry.failed_at < MAX_STALL_MEMORY_S)
+        is_slow = bool(entry.round_trips_s) and entry.round_trips_s[-1] > MAX_NETWORK_ROUND_TRIP_S
+        has_failed = now - entry.failed_at < MAX_STALL_MEMORY_S
+        return not entry.is_congested and (has_failed or not (is_slow or is_stalling))
 
     def get_shared_delay_s(self) -> float:
         """Return by how much most nodes currently answer late. A single URL may hide both live and frozen nodes."""
