@@ -321,11 +321,13 @@ class Acceptor:
                 return RowsReply(list({(each.key, each.body_id, each.state): each for each in registers}.values()))
         if isinstance(operation, Publish):  # A store that may not vote still erases at once.
             self._merge_decided(operation.group_id, operation.key, operation.value)
-        # No successor is chosen while a majority has accepted none, so a promise alone refuses only writes.
-        is_refused = state.successor is not None if isinstance(operation, ReadRegister) else state.is_sealed
+        register = self._registers[operation.group_id, operation.key]
+        # No successor is chosen while a majority has accepted none, so a promise alone permits a read. But a tombstone
+        # may be later than this store's vote, and the successor then lacks it.
+        ignores_promise = isinstance(operation, ReadRegister) and register.state != RowState.ERASED
+        is_refused = state.successor is not None if ignores_promise else state.is_sealed
         if is_refused or not self._is_proven(state):
             return None
-        register = self._registers[operation.group_id, operation.key]
         if isinstance(operation, Publish):
             return Done()
         if isinstance(operation, Prepare) and not register.is_decided:
