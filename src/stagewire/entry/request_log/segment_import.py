@@ -72,7 +72,8 @@ class SegmentImporter:
                 await self._rows.run_transaction([group_id], lambda acceptor: None)  # It adopts the view.
                 await self._import_all_segments(view)
             if not self._pending_imports.has_local_rows(group_id):
-                if not self._rows.groups[group_id].old_segments:
+                state = self._rows.groups.get(group_id)  # A repair or a reset of the database may have dropped it.
+                if state is None or not state.old_segments:
                     break
                 delay_s = REVISIT_INTERVAL_S
             await self._context.calls.wait_for_successor(view, delay_s)
