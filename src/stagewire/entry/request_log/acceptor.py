@@ -347,6 +347,8 @@ class Acceptor:
         registers = []
         if vote.successor is not None:
             state.ballot, state.successor = vote.ballot, vote.successor
+            if vote.fences and state.is_installed:
+                self._drop_fenced_values(state, vote.fences)
         else:
             registers = self._list_undecided_registers(state)
         return VoteReply(
@@ -360,6 +362,18 @@ class Acceptor:
             tables.read_digests(self.connection, state, must_cover_rows=vote.successor is None),
             tables.read_watermark_ms(self.connection, state.segment_id, vote.horizon_ms),
         )
+
+    def _drop_fenced_values(self, state: GroupState, fences: Sequence[Register]) -> None:
+        """No value below a fence's ballot can be chosen, but a closed successor would import it as a missed row.
+
+        A staged row refers to the body of the live one, which therefore stays.
+        """
+        group_id = state.view.group_id
+        undecided = self._read_undecided_registers(group_id)
+        staged_keys = {each.key for staged_for, each in undecided if staged_for != tables.LIVE}
+        for fence, register in zip(fences, self.load_registers((group_id, each.key) for each in fences), strict=True):
+            if not register.is_decided and register.ballot < fence.ballot and fence.key not in staged_keys:
+                self._put_register(group_id, Register(fence.key, promise=max(register.promise, fence.ballot)))
 
     def _list_undecided_registers(self, state: GroupState) -> list[Register]:
         """Staged rows are a copy of the sealed view, and may be the last one. They outrank the rows of older views."""

@@ -91,6 +91,7 @@ class Vote(ViewChangeOperation):
     ballot: Ballot
     successor: View | None = None
     horizon_ms: int = 0  # The one that the proposer plans for the successor.
+    fences: list[Register] = []  # Accepted absences. The store drops the values that they outrank.
 
 
 class StageRows(ViewChangeOperation):

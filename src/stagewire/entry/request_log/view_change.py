@@ -289,6 +289,7 @@ class ViewChanger:
         vote = Vote(view.group_id, view.view_id, ballot, horizon_ms=self._compute_horizon_ms(view))
         votes = await self._collect_votes(view, vote, members)
         is_proven = _has_proven_majority(view, votes)
+        fences = [] if is_proven else _list_fences(view, votes.values())
         accepted = max(votes.values(), key=lambda each: each.ballot, default=None)
         if (successor := accepted.successor if accepted else None) is None:
             if _has_lost_majority(view, votes):
@@ -301,7 +302,8 @@ class ViewChanger:
             await self._stage_successor(view, stage, votes, incarnation)
         elif not is_proven and successor.clock_id == view.clock_id:
             successor = _close_successor(view, successor, get_closed_view_id(successor.view_id), votes)
-        votes = await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor), members)
+        vote = Vote(view.group_id, view.view_id, ballot, successor, fences=fences)
+        votes = await self._collect_votes(view, vote, members)
         if successor.clock_id == view.clock_id and not _has_proven_majority(view, votes):
             raise QuorumError  # A voter has restarted since its promise, so the next attempt closes the successor.
         timed_view = TimedView(successor, successor.floor_s)
@@ -456,6 +458,14 @@ def _has_single_copy(rows: Iterable[Register], votes: Collection[VoteReply]) -> 
     """Return whether one of the running `rows` may be a failed write, of which a missing member has no copy either."""
     copy_counts = Counter(key for vote in votes for key in {each.key for each in vote.registers if each.value})
     return any(row.body_id and copy_counts[row.key] < MIN_STORE_COUNT for row in rows)
+
+
+def _list_fences(view: View, votes: Collection[VoteReply]) -> list[Register]:
+    """Return the absences that were accepted in `view`, and that outrank another voter's value."""
+    registers = [register for vote in votes if vote.installed_epoch == view.epoch for register in vote.registers]
+    latest = {register.key: register for register in sorted(registers, key=lambda each: each.ballot)}
+    written_keys = {register.key for register in registers if register.value}
+    return [register for key, register in latest.items() if register.value is None and key in written_keys]
 
 
 def _merge_undecided_rows(view: View, votes: Collection[VoteReply]) -> list[Register]:
