@@ -21,3 +21,7 @@ missed it. Three fixes for "missed" ([rollback](bugs/rollback-to-format-4.md), [
 
 **Limits.** Rows of formats 1 to 3 have no withheld state, so they are still imported or erased. A request whose accepting node had a
 clock that was hours ahead looks recent.
+
+**Open.** The mirror case loses an answer. Most members are restored with a tombstone of format 4, and win. The other store has the answer of
+a later request with that key. Neither nonce has a creation time, so the import takes them for concurrent retries, and the DELETE wins
+(`test_restored_tombstone_of_format_4_spares_a_reused_key_of_the_losing_history`).

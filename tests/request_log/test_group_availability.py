@@ -7,6 +7,7 @@ import pytest
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.ids import SHARD_COUNT
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.request_log import LogCluster, generate_keys
 
 pytestmark = pytest.mark.extended
@@ -152,3 +153,24 @@ def test_drain_of_joining_nodes_blocks_no_group():
         cluster.wait_until(lambda: cluster.nodes == [node, slow], 120)
         cluster.world.run_for(70)
         assert count_unavailable_requests(cluster, node, requests) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the silent third member may have voted with the old disk")
+def test_group_of_two_survivors_answers_after_one_reboots():
+    with LogCluster().start(5) as cluster:
+        survivor, rebooted, *lost_nodes = cluster.nodes
+        complete_requests(survivor, 1)
+        for node in lost_nodes:
+            node.lose_power()
+        cluster.world.run_for(10)
+        request = survivor.complete_request(next(generate_keys(0, "during")))
+        reboot_node(cluster, rebooted)
+        cluster.world.run_for(30)
+        unavailable_count = count_unavailable_requests(cluster, survivor, [request])
+        cluster.restart_node(
+            next(node for node in lost_nodes if survivor.get_view(request).get_member(node.log.store_id))
+        )
+        cluster.world.run_for(10)
+        assert count_unavailable_requests(cluster, survivor, [request]) == 0
+        with expect_symptom():
+            assert unavailable_count == 0

@@ -154,3 +154,28 @@ def test_backup_that_joins_the_upgrade_revives_no_request_that_a_shorter_retenti
     status = read_status(cluster.start_stores(0, 1, 2)[0])
     with expect_symptom():
         assert status == "erased"
+
+
+@extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a tombstone of format 4 has no creation time")
+def test_restored_tombstone_of_format_4_spares_a_reused_key_of_the_losing_history(format_4_cluster):
+    cluster = format_4_cluster
+    *restored, absent = cluster.nodes
+    first = create_request(absent, 1)
+    absent.run(absent.log.erase_request(first))
+    cluster.world.run_for(0.5)
+    backups = [node.disk.create_snapshot() for node in restored]
+    wait_for_dropped_tombstone(cluster, first)
+    second = create_request(absent, 60)
+    cluster.world.run_for(0.5)
+    absent.lose_power()
+    node = reboot_nodes(cluster, restored, backups)[0]
+    cluster.world.run_for(4)
+    node.run(node.log.forget_store(absent.address))
+    cluster.wait_until(lambda: node.get_view(first).is_closed)
+    assert read_statuses(node, first) == ["erased"]
+    absent = cluster.restart_node(absent)
+    cluster.world.run_for(3)
+    is_kept = read_statuses(node, second) == ["completed"] or cluster.world.get_events("request_log_row_withheld")
+    with expect_symptom():
+        assert is_kept
