@@ -20,7 +20,7 @@ from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, 
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
 from stagewire.api.cache_generations import CacheGenerations
 from stagewire.api.context import ApiContext
-from stagewire.api.errors import BEST_EFFORT_HEADER, MAY_EXIST_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.errors import BEST_EFFORT_HEADER, MAY_EXIST_HEADERS, ApiError, InvalidRequestError, RefusalError
 from stagewire.api.field_types import InputItem
 from stagewire.api.fields import RequestFields, may_have_schema
 from stagewire.api.formats.interface import OutputFormat, get_error, get_provisional_fields
@@ -152,11 +152,11 @@ class GenerationRoutes:
                 )
             else:
                 request[READER_KEY] = record.tenant, record.user
-                self._response_budget.check_room(request)
+                await self._check_submission_room(request, request_id, is_idempotent)
                 record = replace(record, is_key_best_effort=True) if is_best_effort else record
                 state = await _shield_call(self._accept_request(record, is_idempotent, segments))
         del submission, record, rebuild_record, segments, tokens  # They hold the prompt and the body.
-        request_id, request[IS_ACCEPTED_KEY] = state.record.request_id, not is_resume or state.outcome is None
+        request_id, request[IS_ACCEPTED_KEY] = state.record.request_id, True
         with self._quotas.attach_client(request_id, caller.owner):
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
             if is_streaming:
@@ -169,6 +169,15 @@ class GenerationRoutes:
                         503, *get_error(outcome), headers=headers, extra_fields=get_provisional_fields(state)
                     )
             return _create_response(request, state, await self._build_result(state))
+
+    async def _check_submission_room(self, request: web.Request, key: str, is_idempotent: bool) -> None:
+        """Apply the response budget, unless the call is a retry of an accepted request."""
+        try:
+            self._response_budget.check_room(request)
+        except RefusalError:
+            service = self._service
+            if not (is_idempotent and (service.find_local_acceptance(key) or await service.has_request(key))):
+                raise
 
     async def _accept_request(
         self, record: RequestRecord, is_idempotent: bool, segments: PromptSegments | None
@@ -422,10 +431,8 @@ class GenerationRoutes:
         output_format = create_format(state, last_event_id, starting_after)
         if last_event_id is not None:
             await self._render_queue.prepare_tokens(output_format, min(last_event_id + 1, len(state.texts)))
-        request[READER_KEY] = state.record.tenant, state.record.user
-        is_running_resume = state.outcome is None and (last_event_id is not None or starting_after >= 0)
-        is_large = estimate_state_bytes(state) > SMALL_RESPONSE_BYTES
-        if is_large and not (is_running_resume or request.get(IS_ACCEPTED_KEY)):
+        _set_reader(request, state, is_resume=state.outcome is None or last_event_id is not None or starting_after >= 0)
+        if estimate_state_bytes(state) > SMALL_RESPONSE_BYTES and not request.get(IS_ACCEPTED_KEY):
             self._response_budget.check_room(request)
         signer = self._resume_codec.create_signer(request.headers, state)
         writer = SseWriter(request, state, output_format, last_event_id, timer, signer, self._response_budget)
@@ -479,7 +486,14 @@ async def _shield_call(call: Awaitable[T]) -> T:
     return result
 
 
-def _create_response(request: web.Request, state: RequestState, payload: object) -> web.Response:
+def _set_reader(request: web.Request, state: RequestState, *, is_resume: bool = False) -> None:
+    """A dead connection can hold its share of the response budget for longer than an unstored answer exists."""
     request[READER_KEY] = state.record.tenant, state.record.user
+    if is_resume or not state.record.is_stored:
+        request[IS_ACCEPTED_KEY] = True
+
+
+def _create_response(request: web.Request, state: RequestState, payload: object) -> web.Response:
+    _set_reader(request, state)
     headers = {"X-Request-Id": state.record.request_id}
     return web.json_response(body=msgspec.json.encode(payload), headers=headers)

@@ -13,7 +13,7 @@ SMALL_RESPONSE_BYTES = 32 * 2**10  # It fits in a connection's write buffer, and
 
 # The tenant and the user whose share a response uses. A route without them uses that of the empty tenant.
 READER_KEY = web.RequestKey("reader", tuple[str, str])
-IS_ACCEPTED_KEY = web.RequestKey("is_accepted", bool)  # The call has waited for its answer, so it cannot be refused.
+IS_ACCEPTED_KEY = web.RequestKey("is_accepted", bool)  # A refusal could lose an accepted request's answer.
 
 
 class ResponseBudget:
