@@ -1,33 +1,29 @@
-# `stage_unavailable` came late after a resume, and while stages restarted
+# `stage_unavailable` comes late after a resume, and while stages restart
 
-**Found by** an independent tester (a model), and the project's own records. The tests are in
-`tests/entry/test_late_refusals.py`.
+**Found by** an independent tester (a model), and the project's own records. **Open:** both fixes were undone, because another independent tester
+(a model) showed that they refuse early. That loses a stream, which is worse. The strict xfails are in `tests/entry/test_late_refusals.py`, and the
+early refusals have tests in `tests/entry/test_early_refusals.py`.
 
-## A resume of a refused request waited another 60 s
+## A resume of a refused request waits another 60 s
 
-**Cause.** A client that was ahead of the recorded failure was taken for one from a partition, and its request ran again.
+**Cause.** A client that is ahead of the recorded failure is taken for one from a partition, and its request runs again.
 Nearly every client of a killed entry node is ahead.
 
-**Fix.** If no pipeline and no driver can advance it, its timer continues from the client's last token. That time is
-estimated from the client's lead and the timeline's token time. If it has expired, the client gets the recorded failure.
-Of 60 resumes, none waits over 3 s, instead of all.
+**What failed.**
 
-**What failed.** Returning the recorded failure whenever the node has no usable pipeline. That refused a client which
-resumed just as a partition ended, and `tests/entry/test_agreement.py` caught it.
+- Returning the recorded failure whenever the node has no usable pipeline (8e65d770). That refused a client which
+  resumed just as a partition ended, and `tests/entry/test_agreement.py` caught it.
+- Estimating the time of the client's last token from its lead and an idle pipeline's token time (5e0bce0b). Under load that is a lower
+  bound: after a partition of 90 s, 15 of 15 streams were refused 0.2 s after their last token.
 
-**Cost.** The estimate is for an idle pipeline. A client that leaves a busy side of a partition can be refused under 60 s
-after its last token, if the other side has recorded the failure and still has no pipeline. Drafts make it later.
+No lead is small enough to be evidence, since a cut-off node may just have finished a long prefill. The client would have to return the time of its last token. That is untried.
 
-**Unchanged.** A client that is ahead and resumes before the refusal restarts the timer once, because no node knows when
-it got those tokens. That delays the refusal by as long as the client took to resume.
+## Restarting stages delay the refusal to 65 s
 
-## Restarting stages delayed the refusal to 65 s
+**Cause.** A discarded replay is counted only when the next one opens.
 
-**Cause.** A discarded replay was counted only when the next one opened.
-
-**Fix.** After one discarded replay, the next counts while it runs, until it has lasted longer than any discarded one.
-The refusal came 61.2 s after the first loss.
+**What failed.** Counting the next replay as lost while it runs (8e65d770). The refusal came after 61.2 s, but a prompt of 20 s was refused after outages of 35 s in all,
+while a healthy pipeline advanced it. At the deadline, a replay that will succeed looks like one that will be lost. Refusing at the next loss is
+late too (63 s with a restart every 9 s), and assumes that no copy of the replay's blocks survives.
 
 **Rejected.** Counting all time after a loss, which would refuse any prompt whose replay takes over 60 s.
-
-**Cost.** A replay that would have been the first to succeed can be refused, if 45 s have already counted.

@@ -7,12 +7,14 @@ from stagewire.config import ComputeConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG
 from tests.support.entry import EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = [pytest.mark.extended, pytest.mark.simulations]
 
 TOLERANCE_S = 2
 
 
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a client that is ahead of a failure restarts its request")
 def test_resume_of_a_refused_request_gets_the_refusal_at_once():
     with EntryCluster(stall_timeout_s=10).start() as cluster:
         lost_entry, *others = cluster.entries
@@ -29,9 +31,13 @@ def test_resume_of_a_refused_request_gets_the_refusal_at_once():
         client.connect(others[0])
         cluster.wait_until(lambda: client.is_finished)
         assert client.stream.error_code == "stage_unavailable"
-        assert client.stream.ended_at - resumed_at <= TOLERANCE_S
+        with expect_symptom():
+            assert client.stream.ended_at - resumed_at <= TOLERANCE_S
 
 
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="the stall timer counts a lost attempt only at the next one"
+)
 def test_prompt_is_refused_on_time_while_its_stages_restart_repeatedly():
     model = replace(SMALL_CONFIG.model, stage_count=2)
     config = replace(SMALL_CONFIG, model=model, compute=ComputeConfig(prefill_delay_ms=20))
@@ -46,9 +52,11 @@ def test_prompt_is_refused_on_time_while_its_stages_restart_repeatedly():
             for stage in stages:
                 cluster.start_stage(stage.stage_index, stage.pipeline, host=stage.host)
         assert client.stream.error_code == "stage_unavailable"
-        assert client.stream.ended_at - loss_times[0] <= cluster.config.entry.stall_timeout_s + TOLERANCE_S
+        with expect_symptom():
+            assert client.stream.ended_at - loss_times[0] <= cluster.config.entry.stall_timeout_s + TOLERANCE_S
 
 
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a client that is ahead of a failure restarts its request")
 @pytest.mark.parametrize("lead_s", [3, 8])
 def test_client_that_is_seconds_ahead_of_a_refusal_gets_it_that_much_later(lead_s):
     with EntryCluster(stall_timeout_s=10).start() as cluster:
@@ -66,4 +74,6 @@ def test_client_that_is_seconds_ahead_of_a_refusal_gets_it_that_much_later(lead_
         client.connect(others[0])
         cluster.wait_until(lambda: client.is_finished)
         assert client.stream.error_code == "stage_unavailable"
-        assert client.stream.token_times[-1] + 10 <= client.stream.ended_at <= failed_at + lead_s + 1
+        assert client.stream.token_times[-1] + 10 <= client.stream.ended_at
+        with expect_symptom():
+            assert client.stream.ended_at <= failed_at + lead_s + 1

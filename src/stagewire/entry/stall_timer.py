@@ -35,9 +35,9 @@ class StallTimer:
             return self.recorded_s + self.wasted_s
         return self.recorded_s + self.wasted_s + min(self._clock.now() - self._recorded_at, MAX_OPEN_INTERVAL_S)
 
-    def has_expired(self, pending_s: float) -> bool:
-        """`pending_s` is time that `wasted_s` is expected to get."""
-        return self.recorded_s + self.wasted_s + pending_s >= self.timeout_s + STALL_MARGIN_S
+    @property
+    def has_expired(self) -> bool:
+        return self.recorded_s + self.wasted_s >= self.timeout_s + STALL_MARGIN_S
 
     def is_exceeded_by(self, checkpoint: Checkpoint) -> bool:
         """Return whether another node has counted a stall that this timer has not, as during a partition."""

@@ -2,9 +2,7 @@
 
 import asyncio
 import dataclasses
-import math
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -19,7 +17,6 @@ from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoredRequest
 from stagewire.entry.requests.access import check_record, check_stored, create_not_found_error, open_request
 from stagewire.entry.requests.driver import Driver, Phase
-from stagewire.entry.requests.follower import is_advancing
 from stagewire.entry.requests.follower_table import ANNOUNCEMENT_LIFETIME_S
 from stagewire.entry.requests.key_search import Acceptance, KeySearch, create_majority_error
 from stagewire.entry.requests.progress_query import ProgressQuery
@@ -27,10 +24,8 @@ from stagewire.entry.requests.request_actor import RequestActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.requests.time_slice import TimeSlice
-from stagewire.entry.scheduler.settings import DISCOVERY_TIME_S
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
-from stagewire.entry.timeline import decode_timeline
 from stagewire.entry.token_range import ClientTokens
 from stagewire.membership import MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
@@ -110,21 +105,15 @@ class Resumer:
         """`stored` is the result of a majority read."""
         stored, record = open_request(request_id, stored, resume.owner, resume.digest)
         stored = check_stored(request_id, await self._actor.fail_if_invalid(stored, record))
-        stalled_s = 0.0
         if (outcome := stored.content.outcome) is not None:
-            lead_count = 0 if resume.last_event_id is None else resume.last_event_id + 1 - len(stored.content.token_ids)
-            if not (lead_count > 0 and outcome.error_code == STAGE_UNAVAILABLE and rebuild_record):
+            is_ahead = resume.last_event_id is not None and resume.last_event_id >= len(stored.content.token_ids)
+            if not (is_ahead and outcome.error_code == STAGE_UNAVAILABLE and rebuild_record):
                 return self._state_factory.create_final_state(stored, record)
-            if await self._is_stalled(record, query):
-                age_s = max(0.0, self._actor.context.clock.get_unix_time() - outcome.finished_at)
-                if (remaining_s := _estimate_generation_time(stored.content.timeline, lead_count) - age_s) <= 0:
-                    return self._state_factory.create_final_state(stored, record)
-                stalled_s = max(0.0, self._table.dispatcher.stall_timeout_s - remaining_s)
             # The request has advanced where the group did not see it, so this client's stream continues.
             record = await self._find_local_record(request_id) or await rebuild_record()
         if request_id not in self._drivers:
             await query.wait_for_replies()
-        return await self._take_over(record, stored, query, resume, stalled_s)
+        return await self._take_over(record, stored, query, resume)
 
     def attach_client(self, driver: Driver, resume: Resume) -> RequestState:
         state = driver.state
@@ -136,16 +125,6 @@ class Resumer:
             driver.adopt_tokens(resume.client_tokens, driver.update_state())
         with driver.expect_client():
             return state
-
-    async def _is_stalled(self, record: RequestRecord, query: ProgressQuery) -> bool:
-        """Return whether neither this node nor another driver can advance the request."""
-        self._state_factory.check_model(record)
-        has_pipeline = partial(self._table.dispatcher.has_usable_pipeline, record.fingerprint)
-        if not has_pipeline():
-            await asyncio.sleep(max(0.0, DISCOVERY_TIME_S - self._log.stores.uptime_s))
-            await query.wait_for_replies()
-        reports = query.merge_replies(record.compute_digest()).live_reports
-        return not (has_pipeline() or record.request_id in self._drivers or any(map(is_advancing, reports)))
 
     async def _resume_with_prompt(
         self, request_id: str, query: ProgressQuery, resume: Resume, rebuild_record: RecordBuilder
@@ -233,14 +212,8 @@ class Resumer:
         return self._drivers.get(request_id)
 
     async def _take_over(
-        self,
-        record: RequestRecord,
-        stored: StoredRequest | None,
-        query: ProgressQuery,
-        resume: Resume,
-        stalled_s: float = 0.0,
+        self, record: RequestRecord, stored: StoredRequest | None, query: ProgressQuery, resume: Resume
     ) -> RequestState:
-        """A positive `stalled_s` is the time since the client's last token, for which the stall timer has run."""
         await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
         actor, request_id = self._actor, record.request_id
         if (driver := self._find_driver(record, resume)) is None:
@@ -248,9 +221,6 @@ class Resumer:
             if stored is not None and stored.status == "running" and actor.canceller.is_cancelling(request_id, known):
                 decided = await actor.canceller.cancel_request(stored, record)
                 return self._state_factory.create_final_state(*open_request(request_id, decided, resume.owner))
-            if stalled_s and resume.last_event_id is not None:
-                checkpoint = replace(known.checkpoint, stalled_s=stalled_s, delivered_count=resume.last_event_id + 1)
-                known = dataclasses.replace(known, checkpoint=checkpoint)
             driver = actor.take_over_request(record, stored, known, "resume")
         return self.attach_client(driver, resume)
 
@@ -310,9 +280,3 @@ async def _rebuild_during_read(rebuild_record: RecordBuilder, read: asyncio.Futu
         return None
     finally:
         is_rebuilding = False
-
-
-def _estimate_generation_time(encoded_timeline: bytes, token_count: int) -> float:
-    """Return the seconds for `token_count` tokens on the request's last pipeline, or infinity if that is unknown."""
-    timeline = decode_timeline(encoded_timeline)
-    return token_count * timeline.attempts[-1].idle_token_s if timeline and timeline.attempts else math.inf

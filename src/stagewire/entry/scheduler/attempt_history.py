@@ -43,7 +43,6 @@ class PipelineLoss(NamedTuple):
 class AttemptHistory:
     start_position: int = -1  # Of the latest attempt.
     attempt_s: float = 0.0  # For which attempts have queued or run since then. The next start shows what remains of it.
-    discarded_s: float = 0.0  # The longest `attempt_s` whose work was lost, since the latest progress.
     failures: RecurringFault = field(default_factory=RecurringFault)  # Of forward passes.
     failed_views: list[PipelineView] = field(default_factory=list)  # One for each failure since the latest progress.
     is_isolated: bool = False  # An attempt has failed, so the next one shares no forward pass.
@@ -67,7 +66,7 @@ class AttemptHistory:
         """Return the history that follows a new token. Most tokens follow no fault, and allocate nothing."""
         if self.is_isolated or self.losses or self.crashes.fault_count or self.crashed_pipelines:
             return type(self)()
-        self.start_position, self.attempt_s, self.discarded_s = -1, 0.0, 0.0
+        self.start_position, self.attempt_s = -1, 0.0
         return self
 
     @property

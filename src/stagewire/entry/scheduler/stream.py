@@ -550,10 +550,10 @@ class Stream:
         elif attempt is self.attempt:
             if position > history.start_position >= 0:
                 self.stall_timer.wasted_s, history.failed_views = 0.0, history.failed_views[-1:]
-                history.discarded_s = 0.0
             elif position <= history.start_position:
-                self.stall_timer.wasted_s += self._lost_attempt_s
-                history.discarded_s = max(history.discarded_s, history.attempt_s)
+                self.stall_timer.wasted_s += min(
+                    history.attempt_s, settings.MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s
+                )
             history.start_position, history.attempt_s = position, 0.0
 
     def record_attachment(self, attempt: Attempt, message: AttemptAttached, now: float) -> None:
@@ -621,22 +621,9 @@ class Stream:
                 self.history.attempt_s += min(elapsed_s, now - self.waiting_since)
         elif not is_stalled and self.history.is_suspended:  # This bounds the retries after losses that are no crashes.
             self.history.attempt_s += elapsed_s
-        if timer.has_expired(self._lost_attempt_s if self._is_repeating_lost_work else 0.0):
+        if timer.has_expired:
             cause = "advanced the request" if timer.wasted_s > timer.recorded_s else "had all of its stages available"
             self.fail(STAGE_UNAVAILABLE, f"no pipeline {cause} for {timer.timeout_s:g} s")
-
-    @property
-    def _lost_attempt_s(self) -> float:
-        return min(self.history.attempt_s, settings.MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s)
-
-    @property
-    def _is_repeating_lost_work(self) -> bool:
-        """After a discarded replay, the next counts as lost until it has lasted longer, or twice as long if it ended.
-
-        `record_start` learns the result only one outage later, which would delay the refusal.
-        """
-        history, is_running = self.history, self.attempt is not None and self.attempt.start_position is not None
-        return history.attempt_s <= history.discarded_s * (1 if is_running else 2)
 
     def _add_location(self, location: Location, is_complete: bool | None = None) -> None:
         """By default a new location is complete only if it receives the blocks from near the request's start."""
