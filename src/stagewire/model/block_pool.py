@@ -67,6 +67,7 @@ class BlockPool:
         self._block_bytes = block_bytes
         self._slab_bytes = compute_slab_bytes(block_bytes)
         self._unwritten_slots: deque[_Slot] = deque()  # Of the latest slabs. They are not resident yet.
+        self._released_slots: deque[_Slot] = deque()  # Of partly used slabs, grouped by slab. They are not resident.
         has_reserve = THREAD_COUNT * MIN_SLAB_BLOCKS * block_bytes <= MAX_RESERVE_BYTES
         self._reserve_count = min(RESERVE_BLOCKS, MAX_RESERVE_BYTES // block_bytes) if has_reserve else 0
         self._min_free_count = 0  # Since the previous trim.
@@ -103,15 +104,19 @@ class BlockPool:
             self.free_slots.extend(slots)
 
     def trim_slabs(self) -> None:
-        """Unmap the slabs beyond the reserve whose slots have all been free since the previous call."""
-        idle_slots = []
-        with contextlib.suppress(IndexError):
-            for _ in range(self._min_free_count - self._reserve_count):
-                idle_slots.append(self.free_slots.popleft())
-        idle_counts = Counter(slab for slab, _ in idle_slots)
-        slab_blocks = self._slab_bytes // self._block_bytes
-        self.free_slots.extend([slot for slot in idle_slots if idle_counts[slot[0]] < slab_blocks])
+        """Return the slots beyond the reserve that have been free since the previous call to the kernel."""
+        idle_slots = _pop_slots(self.free_slots, self._min_free_count - self._reserve_count)
         self._min_free_count = len(self.free_slots)
+        if not idle_slots:
+            return
+        released_slots = _pop_slots(self._released_slots, len(self._released_slots))
+        idle_counts = Counter(slab for slab, _ in idle_slots + released_slots)
+        used_slabs = {slab for slab, count in idle_counts.items() if count < self._slab_bytes // self._block_bytes}
+        for slab, offset in idle_slots:
+            if slab in used_slabs:  # The others are unmapped with their last reference.
+                _release_pages(slab, offset, offset + self._block_bytes)
+        slots = [slot for slot in idle_slots + released_slots if slot[0] in used_slabs]
+        self._released_slots.extend(sorted(slots, key=lambda slot: (id(slot[0]), slot[1])))
 
     def _write_slots(self, slab: mmap.mmap, offsets: list[int]) -> None:
         """Fault their pages in. numpy releases the GIL for this, and one call needs it again only once."""
@@ -120,6 +125,10 @@ class BlockPool:
 
     def _take_unwritten_slot(self) -> _Slot:
         with contextlib.suppress(IndexError):
+            slot = self._released_slots.popleft()
+            _advise_kernel(slot[0], "MADV_HUGEPAGE")
+            return slot
+        with contextlib.suppress(IndexError):
             return self._unwritten_slots.popleft()
         slab, start = map_huge_pages(self._slab_bytes)
         indexes = range(1, self._slab_bytes // self._block_bytes)
@@ -127,11 +136,32 @@ class BlockPool:
         return slab, start
 
 
+def _pop_slots(slots: deque[_Slot], max_count: int) -> list[_Slot]:
+    popped_slots = []
+    with contextlib.suppress(IndexError):  # Another thread may take slots meanwhile.
+        for _ in range(max_count):
+            popped_slots.append(slots.popleft())
+    return popped_slots
+
+
+def _advise_kernel(slab: mmap.mmap, option_name: str, *byte_range: int) -> None:
+    with contextlib.suppress(AttributeError, OSError):  # Only Linux has all of the options.
+        slab.madvise(getattr(mmap, option_name), *byte_range)
+
+
+def _release_pages(slab: mmap.mmap, start: int, end: int) -> None:
+    """Free the pages that lie entirely between the offsets `start` and `end`."""
+    start, end = start + -start % mmap.PAGESIZE, end - end % mmap.PAGESIZE
+    if start < end:
+        _advise_kernel(slab, "MADV_NOHUGEPAGE")  # khugepaged would fill the gap again.
+        _advise_kernel(slab, "MADV_FREE", start, end - start)  # It splits a huge page, which MADV_DONTNEED defers.
+        _advise_kernel(slab, "MADV_DONTNEED", start, end - start)
+
+
 def map_huge_pages(byte_count: int) -> tuple[mmap.mmap, int]:
     """Return a mapping, and the offset in it at which `byte_count` aligned bytes start."""
     slab = mmap.mmap(-1, byte_count + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
-    with contextlib.suppress(AttributeError, OSError):  # Only Linux has transparent huge pages.
-        slab.madvise(mmap.MADV_HUGEPAGE)
+    _advise_kernel(slab, "MADV_HUGEPAGE")
     return slab, -np.frombuffer(slab, np.uint8).ctypes.data % HUGE_PAGE_BYTES
 
 
