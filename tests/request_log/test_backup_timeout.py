@@ -19,6 +19,7 @@ async def test_backup_of_a_frozen_node_fails(tmp_path, monkeypatch):
     loop, data_directory = asyncio.get_running_loop(), tmp_path / "data"
     disk = open_disk(data_directory)
     socket_path = backup._get_socket_path(data_directory, os.geteuid())
+    socket_path.unlink(missing_ok=True)  # A killed node may have left one for an earlier directory with this inode.
     try:
         with closing(socket.socket(socket.AF_UNIX)) as listener:  # Its kernel accepts connections, and nothing reads.
             listener.bind(str(socket_path))
