@@ -14,7 +14,8 @@ STREAM_DRAIN_TIMEOUT_S = 18.0  # After SIGTERM, whose sender soon kills the proc
 SAVE_TIMEOUT_S = 1.0
 POLL_INTERVAL_S = 0.02
 REPORT_INTERVAL_S = 1.0
-DRAINED_KEY = "was_drained"  # In the store's metadata, from a finished `stagewire drain` until the next SIGTERM.
+DRAINED_KEY = "was_drained"  # In the store's metadata, from a finished `stagewire drain` until the next start.
+REMOVAL_WINDOW_S = 300.0  # From that start. A node that serves longer has returned to service.
 
 
 class EntryDrain:
@@ -23,7 +24,14 @@ class EntryDrain:
         self._actor = actor
         self._log, self._clock = actor.log, actor.context.clock
         self._stream_deadline = math.inf
-        self._is_commanded = False
+        self._has_finished_command = False
+        self._removal_deadline = -math.inf
+
+    def consume_drain_mark(self) -> None:
+        """Call this once the log has started. If the last run ended with a drain, `REMOVAL_WINDOW_S` begins."""
+        if self._log.pop_metadata(DRAINED_KEY, bool):
+            self._removal_deadline = self._clock.now() + REMOVAL_WINDOW_S
+            self._actor.spawn_task(self._write_drain_mark(None))
 
     def limit_stream_wait(self, timeout_s: float) -> None:
         """Reset the attached streams after `timeout_s`, unless an earlier call has set an earlier deadline."""
@@ -31,13 +39,14 @@ class EntryDrain:
 
     async def wait_until_dispensable(self, report_delay: Callable[[str], None]) -> None:
         """Wait until no group needs this store and no stream is attached. It serves until another store is writable."""
-        report_at, stores, self._is_commanded = self._clock.now(), self._log.stores, True
+        report_at, stores = self._clock.now(), self._log.stores
         while True:
             has_successor = any(peer is not stores.local_peer for peer in stores.list_writable_stores())
             reason = await self._log.describe_handover() or self._describe_pending_work()
             if has_successor or self._log.can_hand_over() or not reason or self._actor.is_draining:
                 self._advance_drain(may_return=False, keep_stalled=True)
             if not reason:
+                self._has_finished_command = True
                 return
             if self._clock.now() >= report_at:
                 report_at = self._clock.now() + REPORT_INTERVAL_S
@@ -48,15 +57,15 @@ class EntryDrain:
         """Hand over what the other nodes can take within `DRAIN_TIMEOUT_S`. Return why this store is still needed.
 
         A client that is receiving tokens may first finish its stream, because it may be unable to resume.
-        A StatefulSet restarts a drained node, and the scale-in then sends SIGTERM. That signal therefore also counts
-        as a removal, so that no group waits for the store's return.
+        A StatefulSet restarts a drained node, and the scale-in then sends SIGTERM. Within `REMOVAL_WINDOW_S`, that
+        signal therefore also counts as a removal, so that no group waits for the store's return.
         """
-        was_drained = self._log.pop_metadata(DRAINED_KEY, bool)
+        is_removal = self._clock.now() < self._removal_deadline
         self.limit_stream_wait(STREAM_DRAIN_TIMEOUT_S)
         actor, deadline = self._actor, self._clock.now() + DRAIN_TIMEOUT_S
         while True:
             # After SIGTERM, a stalled stream would hardly end in time, so its client may as well resume at once.
-            self._advance_drain(may_return=not was_drained, keep_stalled=False)
+            self._advance_drain(may_return=not is_removal, keep_stalled=False)
             reason = await self._log.describe_handover()
             is_waiting = self._describe_pending_work() or (reason and self._log.can_hand_over())
             if not is_waiting or self._clock.now() >= deadline:
@@ -68,11 +77,15 @@ class EntryDrain:
         with suppress(TimeoutError):  # The last save may have the tokens of a deleted request.
             async with asyncio.timeout(SAVE_TIMEOUT_S):
                 await actor.save_progress()
-        if was_drained != self._is_commanded:
-            with suppress(TimeoutError, DiskError):  # A store that cannot write joins no group.
+        if self._has_finished_command:
+            with suppress(TimeoutError):
                 async with asyncio.timeout(SAVE_TIMEOUT_S):
-                    await self._log.write_metadata(DRAINED_KEY, self._is_commanded or None)
+                    await self._write_drain_mark(True)
         return reason
+
+    async def _write_drain_mark(self, value: bool | None) -> None:
+        with suppress(DiskError):  # A store that cannot write joins no group.
+            await self._log.write_metadata(DRAINED_KEY, value)
 
     def _advance_drain(self, *, may_return: bool, keep_stalled: bool) -> None:
         if not self._actor.is_draining:

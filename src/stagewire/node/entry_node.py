@@ -67,6 +67,7 @@ class EntryNode(Node):
     async def start(self) -> None:
         self.membership.start()
         await self.service.start()
+        self.entry_drain.consume_drain_mark()
         self.planner.start()
         if len(self.models) > 1:  # The choice of a request's model needs a view of the stage nodes.
             await self.membership.wait_until_synced()
@@ -111,6 +112,7 @@ class EntryNode(Node):
         )
 
     async def _hand_over_work(self) -> None:
+        started_at = self.environment.clock.now()
         self.incomplete_drain_reason = await self.entry_drain.hand_over_requests()
         if not (self.service.log.unfinished_ids or self.service.list_silent_holder_addresses()):
-            publish_tag(self.membership, IDLE_TAG, "1")
+            publish_tag(self.membership, IDLE_TAG, f"{self.environment.clock.now() - started_at:.2f}")
