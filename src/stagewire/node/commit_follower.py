@@ -141,7 +141,7 @@ async def _adopt_commit(
         backend = await asyncio.to_thread(create_backend, replace(config, revision=served.commit))
         if compute_model_digest(backend.fingerprint) != served.model_digest:
             raise UsageError("with that commit, this node's fingerprint still differs from the entry nodes'")
-    except UsageError as error:
+    except Exception as error:  # The Hub's client and the model's loaders have their own exception types.
         node.environment.log.write_event("model_commit_failed", commit=served.commit, detail=str(error))
         return None
     if node.control.drain_requested.is_set():
