@@ -1,10 +1,12 @@
-import contextlib
+import asyncio
 import itertools
+from unittest.mock import Mock
 
 import pytest
 
+from stagewire.cli.node_lifecycle import create_cluster_key_secret
+from stagewire.cli.secret_reload import SecretReloader
 from stagewire.errors import UsageError
-from stagewire.transport.environment import set_cluster_keys
 from stagewire.transport.interface import CloseReason
 from stagewire.transport.keys import generate_cluster_key, load_cluster_keys, parse_cluster_keys
 from tests.support.transport import wait_until
@@ -66,15 +68,32 @@ async def assert_reachable(sender, recipient):
     await wait_until(lambda: (sender.node_id, sender.address, message) in recipient.datagrams)
 
 
-async def test_nodes_stay_reachable_at_every_step_of_a_rotation(start_node, tmp_path):
+async def reload_cluster_keys(node, events, expected_event):
+    """Run the reloader of SIGHUP until it logs `expected_event`."""
+    membership = Mock(environment=node.environment, local_record=Mock(tags={}))
+    reloader = SecretReloader(membership, [create_cluster_key_secret(node.environment)])
+    expected_count = len(events.find_events(expected_event)) + 1
+    task = asyncio.create_task(reloader.serve_reloads())
+    reloader.reload_requested.set()
+    try:
+        await wait_until(lambda: len(events.find_events(expected_event)) == expected_count)
+    finally:
+        task.cancel()
+
+
+async def test_nodes_stay_reachable_at_every_step_of_a_rotation(start_node, events, tmp_path, monkeypatch):
     *nodes, stale_node = [await start_node(keys=parse_cluster_keys(OLD_KEY)) for _ in range(3)]
     path = tmp_path / "key"
+    monkeypatch.delenv("STAGEWIRE_CLUSTER_KEY", raising=False)
+    monkeypatch.setenv("STAGEWIRE_CLUSTER_KEY_FILE", str(path))
     for content, node in itertools.product([f"{OLD_KEY},{NEW_KEY}", "typo", f"{NEW_KEY},{OLD_KEY}", NEW_KEY], nodes):
         path.write_text(content)
-        with pytest.raises(UsageError) if content == "typo" else contextlib.nullcontext():
-            set_cluster_keys(node.environment, load_cluster_keys({"STAGEWIRE_CLUSTER_KEY_FILE": str(path)}))
+        expected_event = "cluster_keys_reload_failed" if content == "typo" else "cluster_keys_reloaded"
+        await reload_cluster_keys(node, events, expected_event)
         for sender, recipient in itertools.permutations(nodes):
             await assert_reachable(sender, recipient)
+    assert len(events.find_events("cluster_keys_reload_failed")) == 2
+    assert len(events.find_events("cluster_keys_reloaded")) == 6
     assert not any(node.handler.close_reasons for node in nodes)
     assert await stale_node.dial_address(nodes[0].address)[1].wait_for_close() == CloseReason.PROTOCOL_ERROR
 

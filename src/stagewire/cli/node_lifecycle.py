@@ -14,6 +14,7 @@ from stagewire.errors import UsageError
 from stagewire.node.base import Node
 from stagewire.node.commit_follower import CommitRestartError, follow_cluster_commit
 from stagewire.transport.environment import log_unhandled_exceptions, run_event_loop, set_cluster_keys
+from stagewire.transport.interface import Environment
 from stagewire.transport.keys import ClusterKeys, load_cluster_keys
 
 DRAIN_TIMEOUT_S = 23.5
@@ -35,6 +36,14 @@ def run_node_process(serve_node: Coroutine[Any, Any, int]) -> None:
         error.restart_process()
 
 
+def create_cluster_key_secret(environment: Environment) -> Secret:
+    def apply_cluster_keys(keys: ClusterKeys) -> dict[str, int]:
+        set_cluster_keys(environment, keys)
+        return {"key_count": len(keys.accepted_keys)}
+
+    return Secret("cluster_keys", load_cluster_keys, apply_cluster_keys)
+
+
 async def start_node(
     node: Node,
     metrics_address: str | None,
@@ -46,18 +55,12 @@ async def start_node(
     SIGHUP reloads the cluster keys and `secrets`.
     """
 
-    def apply_cluster_keys(keys: ClusterKeys) -> dict[str, int]:
-        set_cluster_keys(node.environment, keys)
-        return {"key_count": len(keys.accepted_keys)}
-
     def handle_interrupt() -> None:
         node.control.drain_requested.set()
         signal.signal(signal.SIGINT, signal.SIG_DFL)  # A second Ctrl-C ends the process at once.
 
     loop = asyncio.get_running_loop()
-    reloader = SecretReloader(
-        node.membership, [Secret("cluster_keys", load_cluster_keys, apply_cluster_keys), *secrets]
-    )
+    reloader = SecretReloader(node.membership, [create_cluster_key_secret(node.environment), *secrets])
     cleanup.callback(node.supervisor.spawn_critical_task(reloader.serve_reloads()).cancel)
     loop.add_signal_handler(signal.SIGINT, handle_interrupt)
     loop.add_signal_handler(signal.SIGTERM, node.control.drain_requested.set)
