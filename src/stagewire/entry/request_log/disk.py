@@ -270,7 +270,7 @@ class SqliteDisk:
         self._has_stopped, database = None in items, self._database
         with suppress(sqlite3.Error, OSError):  # The log stays valid. `truncate_wal` reports the error.
             if database and self._has_stopped:
-                _empty_wal(database)
+                database.wal.truncate(database.size_limiter.reserve_bytes)
                 database.size_limiter.save_wal_space()
             elif database and database.wal.get_size_bytes() >= database.size_limiter.checkpoint_bytes:
                 _truncate_wal(database)

@@ -7,6 +7,7 @@ Another program may take any space that the store frees. So the write-ahead log 
 is emptied in place. The database grows there only by what it takes from the reserve file at that moment.
 """
 
+import errno
 import math
 import os
 import shutil
@@ -81,21 +82,28 @@ class SizeLimiter:
         self._updated_at = -math.inf
 
     def extend_database(self, descriptor: int) -> None:
-        """Move the space that the next checkpoint needs from the reserve to the database file, if it is available."""
+        """Move the space that the next checkpoint needs from the reserve to the database file, if it is available.
+
+        A step whose space another program took is repeated, because a failed checkpoint would cost the whole reserve.
+        """
         size_bytes = self._connection.execute("PRAGMA page_count").fetchone()[0] * self._page_bytes
         with suppress(OSError), self._reserve_path.open("r+b", 0) as reserve:
             while (count := min(size_bytes - (offset := os.fstat(descriptor).st_size), TRANSFER_BYTES)) > 0:
-                zeroes = bytes(count)
-                reserve.truncate(max(os.fstat(reserve.fileno()).st_size - count, 0))
-                os.pwrite(descriptor, zeroes, offset)
+                zeroes, remaining_bytes = bytes(count), max(os.fstat(reserve.fileno()).st_size - count, 0)
+                reserve.truncate(remaining_bytes)
+                try:
+                    os.pwrite(descriptor, zeroes, offset)
+                except OSError as error:
+                    if error.errno != errno.ENOSPC or not remaining_bytes:
+                        raise
 
     def release_reserve(self) -> None:
         """Free the whole reserve, for a write-ahead log that has too little room of its own."""
         self._reserve_path.unlink(missing_ok=True)
 
     def save_wal_space(self) -> None:
-        """Call this on an empty write-ahead log, before SQLite closes and deletes it."""
-        if self.must_keep_wal():
+        """Call this on an empty write-ahead log, before SQLite closes and deletes it. The disk may fill meanwhile."""
+        if _get_size_bytes(self._paths[1]) >= self.reserve_bytes:
             self._paths[1].replace(f"{self._paths[1]}{_SAVED_WAL_SUFFIX}")
 
     def _set_page_limit(self, page_count: int) -> None:
