@@ -14,4 +14,23 @@ an accepted request may not have reached any stage.
 
 **Cost.** After a crash of all entry nodes, the drain waits even if they had no request. It prints why.
 
-**Limit.** A stage that started while they were down has never seen one, and does not wait.
+## Second fix
+
+**Found by** an independent tester (a model). The drain still succeeded if the stages had restarted before the entry nodes, or if four
+entry nodes got SIGTERM together.
+
+**Causes.** A restarted stage had seen no entry node, and held no name, because entry nodes assign them. Of four entry nodes, the one
+outside the request's group was idle, and its tag overrode the other departures.
+
+**Fix.** A stage that has seen other nodes but no entry node assumes that requests exist. While its model has no whole pipeline, a spare
+stays available until the entry nodes have returned and could assign it a name. The idle tag carries the duration of its node's
+handover, and covers only entry nodes that stopped before that handover began.
+
+**Failed.** A fixed window of 10 s between the departures blocked the drain after a request that had been handed over and completed.
+Waiting on a node that has met no other node blocked the drain of a node that never joined.
+
+**Tests.** `placement/test_stopped_entries.py`, `test_drain_of_a_stage_that_started_before_the_entry_nodes_waits_for_their_request`.
+
+**Cost.** In a cluster of only stage nodes, `stagewire drain` waits for an entry node. SIGTERM does not.
+
+**Limit.** A restarted stage that has met no other node does not wait.

@@ -49,3 +49,37 @@ def test_only_the_first_sigterm_after_a_drain_counts_as_a_removal():
             assert {len(view.members) for view in views} == {expected_count}
             entry = cluster.start_entry(entry.disk, host=entry.host)
             cluster.world.run_for(15)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_sigterm_keeps_the_groups_of_a_drained_node_that_has_returned_to_service(is_rebooted):
+    with EntryCluster().start() as cluster:
+        cluster.complete_requests(3)
+        survivor, _, entry = cluster.entries
+        entry.drain(is_command=True)
+        cluster.wait_until(lambda: entry.has_drained)
+        entry = cluster.start_entry(entry.disk, host=entry.host)
+        cluster.world.run_for(15 if is_rebooted else 310)
+        if is_rebooted:
+            entry.lose_power()
+            entry = cluster.start_entry(entry.disk, host=entry.host)
+            cluster.world.run_for(30)
+        entry.drain()
+        cluster.wait_until(lambda: entry.has_drained)
+        assert {len(view.members) for view in survivor.node.service.log.context.views.active_views.values()} == {3}
+
+
+def test_drain_of_a_stage_that_started_before_the_entry_nodes_waits_for_their_request():
+    with EntryCluster().start() as cluster:
+        entries, stages = cluster.entries, cluster.stages
+        cluster.accept_request(entries[0], "key", max_tokens=2000)
+        for machine in (*entries, *stages):
+            machine.process.kill()
+        stage, *_ = [cluster.start_stage(host=each.host) for each in stages]
+        cluster.world.run_for(10)
+        stage.drain(is_command=True)
+        cluster.world.run_for(60)
+        assert not stage.has_drained
+        restarted, *_ = [cluster.start_entry(entry.disk, host=entry.host) for entry in entries]
+        cluster.wait_until(lambda: stage.has_drained, 600)
+        assert cluster.find_request(restarted, "key").outcome.status == "completed"

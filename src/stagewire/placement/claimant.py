@@ -99,6 +99,9 @@ class Claimant(Actor):
 
     async def complete_succession(self, report_delay: Callable[[str], None]) -> None:
         """Before `begin_drain`, take the name whose holder has begun to leave on this spare's confirmation."""
+        await self.drain_gate.wait_for_assignment(
+            lambda: None if self._claimed_name else self._advertisement, report_delay
+        )
         while self._predecessor and not self._claimed_name and self._advertisement.is_working:
             name, holder_id = self._predecessor
             holder = self._registry.resolve_name(str(name))

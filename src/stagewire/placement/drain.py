@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection
 
 from stagewire.actor import Actor, ActorAddress, CallError
 from stagewire.pipeline.names import StageName
+from stagewire.placement.advertisement import Advertisement
 from stagewire.placement.messages import (
     CLAIMANT_ACTOR_ID,
     MODEL_SELECTOR_ACTOR_ID,
@@ -49,6 +50,24 @@ class DrainGate:
         self._seen_entry_ids: set[NodeId] = set()
         self._takeover_started_at: float | None = None
         self._needs_entry_reply = False  # `TAKEOVER_TIMEOUT_S` restarts while no entry node replies.
+
+    async def wait_for_assignment(
+        self, get_advertisement: Callable[[], Advertisement | None], report_delay: Callable[[str], None]
+    ) -> None:
+        """Keep a spare available until the stopped entry nodes have returned, because only they assign names.
+
+        `get_advertisement` returns None once the node holds a name.
+        """
+        peers, clock, deadline = self._peers, self._actor.system.environment.clock, -math.inf
+        while self.awaits_stopped_entries and (spare := get_advertisement()) and spare.is_working:
+            is_unserved = peers.may_have_requests and not peers.list_entries()
+            if peers.has_whole_pipeline() or (not is_unserved and clock.now() >= deadline):
+                return
+            if is_unserved or spare.intended_name:
+                self._takeover_started_at, deadline = clock.now(), clock.now() + TAKEOVER_TIMEOUT_S
+            reason = "restart an entry node, or stop this node with SIGTERM" if is_unserved else "they are starting"
+            report_delay(f"its model has no whole pipeline, and entry nodes may hold requests for it; {reason}")
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     async def wait_until_dispensable(
         self, get_served_name: Callable[[], StageName | None], report_delay: Callable[[str], None]

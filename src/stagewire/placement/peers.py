@@ -1,5 +1,6 @@
 """What a stage node reads about other nodes in its membership view, and which of them it tells about a change."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -10,8 +11,11 @@ from stagewire.placement.advertisement import Advertisement, parse_advertisement
 from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId
 
-IDLE_TAG = "idle"  # Of an entry node that leaves, and knows that no request is unfinished.
+# Of an entry node that leaves, and knows no unfinished request. The value is the duration of its handover in seconds.
+# It may not know the requests of entry nodes that stopped during that time.
+IDLE_TAG = "idle"
 CONCURRENT_CLAIM_WINDOW_S = 2.0  # Gossip has spread an older claim.
+DEPARTURE_SKEW_S = 0.5  # Between the times at which two nodes learn that a third has left.
 
 
 class PeerDirectory:
@@ -21,8 +25,15 @@ class PeerDirectory:
         self._model_digest = model_digest
         self._stage_count = stage_count
         self._recent_holders: dict[int, tuple[NodeId, float]] = {}  # By stage index, with the time of the change.
-        self.may_have_requests = False  # Unless the last entry node of this model that stopped had `IDLE_TAG`.
+        self._seen_roles: set[str] = set()  # Of other nodes, with any model.
+        self._has_stopped_holder = False  # No `IDLE_TAG` covers the requests of a stopped entry node of this model.
+        self._holder_stopped_at = -math.inf
         membership.subscribe(self._handle_member_change)
+
+    @property
+    def may_have_requests(self) -> bool:
+        """Whether stopped entry nodes may hold requests. They may all have stopped before this node joined."""
+        return self._has_stopped_holder or bool(self._seen_roles and ENTRY_ROLE not in self._seen_roles)
 
     def get_holder_advertisement(self, name: StageName) -> Advertisement | None:
         holder = self._registry.resolve_name(str(name))
@@ -71,6 +82,10 @@ class PeerDirectory:
                 pipelines.setdefault(other.pipeline, {})[other.stage] = node_id
         return {number: sorted(ids.values()) for number, ids in pipelines.items() if len(ids) == self._stage_count}
 
+    def has_whole_pipeline(self) -> bool:
+        """Return whether other nodes hold every name of a pipeline of this model."""
+        return has_whole_pipeline((name for _, name in self._iterate_stages()), self._stage_count)
+
     def list_entries(self) -> dict[NodeId, Advertisement]:
         """Return the live entry nodes that serve this node's model."""
         return {
@@ -103,11 +118,18 @@ class PeerDirectory:
         self._recent_holders[stage_index] = holder_id, now
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
-        if new is None or new.role != ENTRY_ROLE or new.is_live or (old is not None and not old.is_live):
+        if new is None or new.node_id == self._membership.environment.node_id:
+            return
+        self._seen_roles.add(new.role)
+        if new.role != ENTRY_ROLE or new.is_live or (old is not None and not old.is_live):
             return
         entry = parse_advertisement(new.tags)
         if entry and self._model_digest in (entry.model_digest, entry.previous_model_digest):
-            self.may_have_requests = IDLE_TAG not in new.tags
+            now = self._membership.environment.clock.now()
+            if IDLE_TAG not in new.tags:
+                self._has_stopped_holder, self._holder_stopped_at = True, now
+            elif now - self._holder_stopped_at >= float(new.tags[IDLE_TAG]) + DEPARTURE_SKEW_S:
+                self._has_stopped_holder = False
 
     def _list_names(self, name: StageName) -> list[StageName]:
         return [StageName(name.pipeline, stage) for stage in range(self._stage_count)]
