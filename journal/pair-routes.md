@@ -16,6 +16,10 @@ Only the last was built.
 
 The member record still describes a node that nobody reaches, because two relays cost less than a link to each peer.
 
+A verdict for each pair was too slow for the TCP ports of stages: each recovery creates new pairs, and each pair's first
+timeout (6 s) outlasts an epoch's lease. So a stage uses the first option for TCP while an entry node or a relay can relay
+for it. See [the bug](bugs/site-filter-keeps-stages-direct.md).
+
 ## When to dial
 
 A missing ack with an open port is also what a starved process looks like, and handshakes starve it further. So a probe
@@ -28,4 +32,4 @@ no death, and raise no suspicion after the first 30 s.
 
 Two nodes that both accept connections, with TCP blocked between them in both directions, still use no relay. Each would
 have to keep links to relays that it does not otherwise need, and the planner's replacement of blocked links assumes that
-such a hop fails.
+such a hop fails. `test_two_reachable_nodes_without_tcp_between_them_use_a_relay` is the strict xfail.

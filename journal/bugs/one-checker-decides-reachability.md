@@ -16,4 +16,5 @@ probes, and relay if no other node can.
 **Tests.** `tests/networks/test_route_recovery.py`, and `test_convergence.py` beside it.
 
 **Cost.** A peer that alone cannot dial a node waits for one connection timeout (6 s) and a check whenever the two have
-no link. Before, that node moved to relays once, for all peers.
+no link. Before, that node moved to relays once, for all peers. That slowed recoveries, so
+[stages do so again](site-filter-keeps-stages-direct.md).

@@ -47,8 +47,9 @@ class _Check:
 class ReachabilityChecker:
     """A node assumes that it is reachable until `handle_verdict(verdict, link)` says otherwise.
 
-    It gives up connections once two successive checks have failed, by different peers if it can. It accepts them again
-    once no recent failure stands, and asks the peers that failed first. Datagrams count if any peer's arrived.
+    It gives up connections once two successive checks have failed: by the same peer if relays can replace them, and
+    else by different peers if it can. It accepts them again once no recent failure stands, and asks the peers that
+    failed first. Datagrams count if any peer's arrived.
     """
 
     def __init__(
@@ -160,6 +161,14 @@ class ReachabilityChecker:
         peer = self._table.records.get(node_id)
         return self._has_private_address and (peer is None or is_public_address(peer.address))
 
+    def _can_rely_on_relays(self) -> bool:
+        """Return whether this node can give up connections without removing a seed or the cluster's last relays."""
+        roles = self._seed_role, RELAY_ROLE
+        records = (record for role in roles for record in self._table.records_by_role.get(role, {}).values())
+        return self._table.local_record.role not in roles and any(
+            record.is_live and record.routes.is_relay and record.routes.accepts_connections for record in records
+        )
+
     def _is_neighbor(self, node_id: NodeId) -> bool:
         peer = self._table.get_live_peer(node_id)
         return peer is not None and is_behind_same_router(self._table.local_record, peer)
@@ -224,12 +233,13 @@ class ReachabilityChecker:
         verdict = Verdict(failure, failure is None and any(each.verdict.has_datagram for each in records.values()))
         self._requested_checker_ids.pop(checker_id, None)
         # A member that works gives up a direct route only after two checks, because one may meet a transient fault or
-        # a fault of the checker. That checker uses its link instead of new connections.
+        # a fault of the checker. If the second succeeds, the first checker uses its link instead of new connections.
         routes = self._table.local_record.routes
         is_worse = (failure is None, verdict.has_datagram) < (routes.accepts_connections, routes.accepts_datagrams)
         if is_worse and self._unconfirmed_id is None and self._has_joined:
             self._unconfirmed_id = checker_id
-            if self._is_outside_private_network(checker_id):  # The peers inside would contradict it.
+            # A peer inside the same private network or filter would contradict the failure.
+            if self._is_outside_private_network(checker_id) or (failure is not None and self._can_rely_on_relays()):
                 self._checker_id = checker_id
             return
         self._unconfirmed_id, self._records, self.verdict = None, records, verdict
