@@ -56,6 +56,14 @@ def test_one_allowed_entry_node_does_not_hide_a_firewall(world, members, allowed
     assert find_route_violations(world, members, 10) == []
 
 
+def test_backoff_of_udp_checks_does_not_delay_the_check_after_a_connection_timeout(world, members):
+    world.network.cut_links("entry-1", [host for host in members if host != "entry-1"], tcp=False)
+    world.run_for(200)
+    assert not members["entry-1"].local_record.routes.accepts_datagrams
+    world.network.add_conditions(NO_DIALS, "entry-2", "entry-1", one_way=True)
+    assert find_route_violations(world, members, 30) == []
+
+
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="two nodes that accept connections use no relay")
 def test_two_reachable_nodes_without_tcp_between_them_use_a_relay(world, members):
     world.network.add_conditions(NO_DIALS, SITE_A[0], SITE_B[0])

@@ -101,6 +101,8 @@ class ReachabilityChecker:
     def repeat_check(self, checker_id: NodeId | None) -> None:
         if checker_id is not None and self._table.local_record.routes.accepts_connections:
             self._requested_checker_ids[checker_id] = None
+            # The backoff of a node without UDP must not delay a check of its TCP port.
+            self._next_check_at = min(self._next_check_at, self._environment.clock.now() + MIN_CHECK_INTERVAL_S)
         elif self.verdict is not None and self.verdict.is_reachable:
             self._records = {}
 
