@@ -19,6 +19,7 @@ import pytest
 
 from stagewire.api.api_keys import generate_api_key
 from stagewire.api.cluster_view.size_file import SizeFile
+from stagewire.launcher.event_logs import select_events
 from stagewire.launcher.local_cluster import LocalCluster
 from tests.support.http_api import API_KEY, CONFIG, OTHER_API_KEY, compute_reference_text, create_cluster, run_proxy
 
@@ -144,6 +145,8 @@ def test_stream_limit_and_token_counters_span_the_entry_nodes(tmp_path):
         list(stream)
         retrying_client = clients[1].with_options(max_retries=2)  # The first node's report races with this request.
         retrying_client.chat.completions.create(**CHAT_REQUEST, max_tokens=5)
+        # A node counts a request one round trip after its response, together with this event.
+        cluster.wait_until(lambda: len(select_events(cluster.read_events(), "request_finished")) >= 2, "events", 30)
         metrics = "".join(
             urlopen(f"http://{entry.spec.metrics_address}/metrics").read().decode() for entry in cluster.entries
         )
