@@ -27,5 +27,5 @@ half of all own keys after that ordinary fault, until `forget`. See `test_key_ru
 
 **Starved members.** On 11 cores, one of three runs of that benchmark still failed `durability`, with 208 failed writes. Its logs were not kept. The
 likely cause is a best-effort key that was accepted in a new group while its first group's members only lacked CPU time. Such a key now gets 503 while all
-silent members are alive and one reports stalls. The cost is that these prompts wait for the stalls to end, also beside a broken link. See
+silent members are alive and report stalls. (At first, the stalls of any member sufficed, which refused prompts beside failed disks.) The cost is that these prompts wait for the stalls to end, also beside a broken link. See
 `test_best_effort_key_does_not_run_twice_beside_members_that_are_only_starved`.

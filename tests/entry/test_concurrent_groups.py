@@ -117,4 +117,7 @@ def test_best_effort_key_does_not_run_twice_beside_members_that_are_only_starved
         with pytest.raises(UnavailableError, match="cannot tell whether"):
             cluster.accept_request(other, key, is_idempotent=True, max_tokens=1)
         cluster.world.run_for(40)
+        for _ in range(2):  # Its own stalls do not explain the silence.
+            other.process.run(other.node.service.actor.system.membership.report_stall, 1.0)
+        cluster.world.run_for(2)
         assert cluster.accept_request(other, create_key_in_shard(key), is_idempotent=True)

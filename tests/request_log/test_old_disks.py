@@ -8,7 +8,7 @@ from stagewire.entry.request_log import view_change
 from stagewire.entry.request_log.interface import Content
 from stagewire.entry.request_log.log_context import LogContext
 from tests.request_log.test_history_merge import read_statuses, reboot_nodes
-from tests.request_log.test_upgrade_order import ACTIVE, LOST, create_disk
+from tests.request_log.test_upgrade_order import ACTIVE, LOST, RETIRED, create_disk
 from tests.support.entry import UNIX_TIME, shorten_tombstones
 from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.old_formats import count_old_rows, create_old_disk
@@ -179,3 +179,11 @@ def test_restored_tombstone_of_format_4_spares_a_reused_key_of_the_losing_histor
     is_kept = read_statuses(node, second) == ["completed"] or cluster.world.get_events("request_log_row_withheld")
     with expect_symptom():
         assert is_kept
+
+
+def test_one_old_disk_erases_no_recent_answer_of_two_drained_stores(cluster):
+    states = [RETIRED, RETIRED, ACTIVE]
+    cluster.disks = [create_disk(cluster, index, states, [create_answer()] * (index < 2)) for index in range(3)]
+    node = cluster.start_stores(0, 1, 2)[0]
+    cluster.wait_for_import()
+    assert read_status(node) == "completed"

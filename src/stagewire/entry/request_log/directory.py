@@ -171,12 +171,16 @@ class StoreDirectory:
         """Return whether the store has answered this process, and has not since a time `before`."""
         return self._failure_times.get(store_id, math.inf) < before and self.get_peer(store_id) is None
 
-    def is_reported_alive(self, member: Member) -> bool:
-        """Return whether membership sees a process of `member` alive, as when only this node cannot reach it."""
+    def is_reported_alive(self, member: Member, *, must_stall: bool = False) -> bool:
+        """Return whether membership sees a process of `member` alive, as when only this node cannot reach it.
+
+        With `must_stall`, that process must also report repeated stalls.
+        """
         return any(
             (peer.store_id == member.store_id if peer.store_id else peer.address == member.address)
             and (record := self._membership.get_member(peer.node_id)) is not None
             and record.status is MemberStatus.ALIVE
+            and (record.stall_s > 0 or not must_stall)
             for peer in self.peers.values()
         )
 

@@ -104,10 +104,8 @@ class GroupMonitor:
 
     def is_starved(self, view: View) -> bool:
         """Return whether a lack of CPU time, and no loss or partition, explains why the group does not answer."""
-        stores = self._stores
-        node_ids = [peer.node_id for peer in stores.peers.values() if view.get_member(peer.store_id)]
-        is_alive = all(map(stores.is_reported_alive, self.list_missing_members(view)))
-        return is_alive and stores.get_stall_allowance_s(node_ids) > 0
+        missing = self.list_missing_members(view)
+        return bool(missing) and all(self._stores.is_reported_alive(each, must_stall=True) for each in missing)
 
     def count_silent_members(self, view: View) -> int:
         return sum(not self.is_forgotten(view, each) for each in self.list_missing_members(view))

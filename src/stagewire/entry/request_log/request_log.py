@@ -205,8 +205,6 @@ class RequestLog:
         if group_id is not None:
             return await self._locator.read_request(key, group_id)
         await self._importer.wait_for_discovery()
-        if answer := await self._importer.read_old_answer(key):
-            return answer
         lookup = await self.look_up_key(key)
         may_be_old = self._importer.get_group_id(key) is not None or bool(self.context.old_roster.pending_stores)
         is_final = bool(lookup.requests) and (lookup.requests[0].request_id == key or not may_be_old)
@@ -274,9 +272,6 @@ class RequestLog:
         key = parse_request_id(request.request_id)[0]
         tombstone = Value(request.nonce, b"", request.expires_at_ms, "deleted", has_bare_id=key == request.request_id)
         await self._proposer.write_tombstone(request.group_id, key, tombstone)
-        if tombstone.has_bare_id:
-            with suppress(UnavailableError):  # It deletes the old rows of an answer that was read without an import.
-                await self._importer.import_request(key)
 
     async def write_tombstone(self, request_id: str, min_lifetime_s: float = 0.0) -> None:
         """Erase an id that `locate_request` returned, and with which no request is created.

@@ -1,7 +1,6 @@
 """Imports old requests, on demand and in the background."""
 
 import asyncio
-import sqlite3
 import zlib
 from collections.abc import Iterable
 from contextlib import suppress
@@ -13,14 +12,7 @@ from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import Outcome, load_record
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.ids import get_shard
-from stagewire.entry.request_log.interface import (
-    MIN_STORE_COUNT,
-    OLD_REQUESTS_GROUP_ID,
-    BlockedGroup,
-    Content,
-    StoredRequest,
-    StoreId,
-)
+from stagewire.entry.request_log.interface import OLD_REQUESTS_GROUP_ID, BlockedGroup, Content, StoreId
 from stagewire.entry.request_log.locator import GROUP_TIMEOUT_S, POLL_INTERVAL_S, Locator
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Announcement
@@ -38,7 +30,7 @@ from stagewire.entry.request_log.migration.old_stores import OldStores
 from stagewire.entry.request_log.old_roster import LOST, RETIRED, RosterState, list_stores
 from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
 from stagewire.entry.request_log.registers import Value
-from stagewire.entry.request_log.views import MAX_MEMBER_COUNT, Member, View
+from stagewire.entry.request_log.views import Member, View
 from stagewire.errors import UsageError
 
 ROSTER_KEY = "import_roster"
@@ -55,7 +47,6 @@ class Importer:
         self._chooser = GroupChooser(context, locator, self._old_stores)
         self._has_rows = False  # Or it cannot tell yet.
         self._is_saving = False
-        self._is_paused = False  # For lack of space, answers stay in their old rows until they expire.
 
     async def start(self) -> None:
         """Call it before the store answers its peers."""
@@ -102,8 +93,19 @@ class Importer:
         if deletion and not await self._is_key_reused(key, deletion, copies):
             merged = MergedRequest(Content(outcome=deletion), retention_s)
         elif len(damaged_stores) < len(copies) and roster.is_conclusive(silent_stores | damaged_stores):
-            empty_stores = replies.keys() - copies.keys()
-            merged = await self._merge_copies(key, state, copies, empty_stores, silent_stores | damaged_stores)
+            empty_stores, retired_stores = replies.keys() - copies.keys(), list_stores(state.versions, RETIRED)
+            is_late, finish_times = self._may_have_dropped_tombstone(key), self._get_finish_times(state, copies)
+            if not is_late and not state.finished_stores.isdisjoint(copies):
+                # A restored store's row has no register if it ended before the upgrade, or if the group has lost that.
+                view = await self._read_view(key)
+                has_one_old_disk = len(roster.state.restored_stores) == 1
+                if view is None or (view.is_closed and (view.doubt_until_s or not has_one_old_disk)):
+                    finish_times = {}
+                elif has_one_old_disk and not view.is_closed:
+                    is_late = copies.keys() <= state.finished_stores
+            unread_stores, lost_stores = silent_stores | damaged_stores, list_stores(state.versions, LOST)
+            evidence = Evidence(copies, empty_stores, unread_stores, retired_stores, lost_stores, finish_times, is_late)
+            merged = merge_copies(evidence, retention_s, self._context.clock.get_unix_time())
         if merged is None and damaged_stores and not silent_stores and self._store.get_time_s() > retention_s:
             # A damaged row cannot tell when it expires, but its request ended before the upgrade or never will.
             merged = EXPIRED_REQUEST
@@ -115,26 +117,6 @@ class Importer:
         if merged or value.expires_at_ms or not outcomes:  # Otherwise the register may still need a copy's outcome.
             await self._old_stores.delete_copies(key, copies)
         return None
-
-    async def read_old_answer(self, key: str) -> StoredRequest | None:
-        """Return an ended request that has no register, if all its copies agree. It needs no disk space."""
-        state, store_ids, group_id = self._roster.state, sorted(self._roster.pending_stores), self.get_group_id(key)
-        if not store_ids or group_id is None or self._list_missing_stores():
-            return None
-        replies = await self._old_stores.read_copies(key, store_ids)
-        copies = {store_id: reply[0] for store_id, reply in replies.items() if reply}
-        outcomes = list_outcomes(copies)
-        if len(replies) < len(store_ids) or not MIN_STORE_COUNT <= len(outcomes) == len(copies):
-            return None
-        if any(outcome != outcomes[0] or outcome.erasure_reason for outcome in outcomes):
-            return None
-        lookup = await self._locator.look_up_key(key)
-        if lookup.requests or lookup.error_message is not None:
-            return None
-        merged = await self._merge_copies(key, state, copies, replies.keys() - copies.keys(), set())
-        if merged is None or merged.lifetime_s <= 0 or group_id not in self._context.views.active_views:
-            return None
-        return self._create_value(group_id, merged).decode_request(key, group_id, tuple(sorted(copies)))
 
     async def wait_for_discovery(self) -> None:
         """A store that was created after the upgrade learns of the old ones from its peers."""
@@ -191,27 +173,6 @@ class Importer:
         default_time = self._context.clock.get_unix_time() - self._context.retention_s
         return dict.fromkeys(state.finished_stores - copies.keys(), default_time) | state.finish_times
 
-    async def _merge_copies(
-        self,
-        key: str,
-        state: RosterState,
-        copies: dict[StoreId, OldCopy],
-        empty_stores: set[StoreId],
-        silent_stores: set[StoreId],
-    ) -> MergedRequest | None:
-        is_late, finish_times = self._may_have_dropped_tombstone(key), self._get_finish_times(state, copies)
-        if not is_late and not state.finished_stores.isdisjoint(copies):
-            # A restored store's row has no register if it ended before the upgrade, or if the group has lost that.
-            view = await self._read_view(key)
-            has_one_old_disk = len(self._roster.state.restored_stores) == 1
-            if view is None or (view.is_closed and (view.doubt_until_s or not has_one_old_disk)):
-                finish_times = {}
-            elif has_one_old_disk and not view.is_closed:
-                is_late = copies.keys() <= state.finished_stores
-        retired_stores, lost_stores = list_stores(state.versions, RETIRED), list_stores(state.versions, LOST)
-        evidence = Evidence(copies, empty_stores, silent_stores, retired_stores, lost_stores, finish_times, is_late)
-        return merge_copies(evidence, self._context.retention_s, self._context.clock.get_unix_time())
-
     async def _read_view(self, key: str) -> View | None:
         """Return the view of the import group once a majority has answered, since a restore first closes it."""
         if (group_id := self.get_group_id(key)) is None:
@@ -221,8 +182,6 @@ class Importer:
 
     async def _is_key_reused(self, key: str, deletion: Outcome, copies: dict[StoreId, OldCopy]) -> bool:
         """Return whether a request with the id `key` was created after the tombstone of `deletion` had ended."""
-        if not deletion.finished_at:
-            return False
         ended_at = deletion.finished_at + MIN_DELETION_LIFETIME_S
         records = [copy.record for copy in copies.values()]
         if self._stores.get_latest_unix_time() > ended_at:
@@ -341,9 +300,8 @@ class Importer:
                     self._roster.merge_state(RosterState(finish_times={store.store_id: clock.get_unix_time()}))
                     self._context.environment.log.write_event("request_log_import_finished", store_id=store.store_id)
                     break
-            # A pass that must wait for a store or for space is repeated at half the load at most.
-            must_wait = self._is_paused or self._list_missing_stores()
-            await asyncio.sleep(RETRY_INTERVAL_S + (clock.now() - started_at if must_wait else 0.0))
+            # A pass that must wait for a store is repeated at half the load at most.
+            await asyncio.sleep(RETRY_INTERVAL_S + (clock.now() - started_at if self._list_missing_stores() else 0.0))
         self._has_rows = False
         self._update_own_state()
         expiry_task.cancel()
@@ -367,21 +325,11 @@ class Importer:
             with suppress(UnavailableError):
                 await self.import_request(request_id, may_use_reserve=False)
 
-        def list_rows(connection: sqlite3.Connection, after_number: int) -> list[tuple[int, str, str]]:
-            return old_rows.list_rows(connection, after_number, only_unfinished, self._is_paused)
-
-        after_number = 0
-        while True:
-            self._is_paused = self._may_add_copies() and await self._store.run_transaction(old_rows.is_nearly_full)
-            if not (page := await self._store.run_transaction(partial(list_rows, after_number=after_number))):
-                break
+        list_rows, after_number = partial(old_rows.list_rows, only_unfinished=only_unfinished), 0
+        while page := await self._store.run_transaction(partial(list_rows, after_number=after_number)):
             after_number = page[-1][0]
             request_ids = [key for _, key, holders in page if not only_own_share or self._is_own_share(key, holders)]
             await asyncio.gather(*map(import_row, request_ids))
-
-    def _may_add_copies(self) -> bool:
-        """The old formats had three copies, and a group may have five. A drain needs its import in any case."""
-        return len(self._stores.list_writable_stores()) >= MAX_MEMBER_COUNT and not self._stores.local_peer.is_draining
 
     def _is_own_share(self, request_id: str, holders: str) -> bool:
         """The holders divide their rows, so that they rarely compete for a register."""

@@ -16,7 +16,6 @@ from stagewire.entry.request_log.tables import MAX_DELETE_BYTES, PAGE_BYTES, Dam
 from stagewire.entry.request_log.views import compute_hash
 
 PAGE_ROW_COUNT = 128
-MAX_USED_FRACTION = 3 / 4  # Of the database's size limit. The background import leaves the rest to new prompts.
 MAX_DOWNTIME_S = 3600.0  # Format 3 added a downtime to its clock if it exceeded `retention_s` plus this time.
 MIN_DELETION_LIFETIME_S = 7 * 24 * 3600.0  # Formats 2 and 3 kept the tombstone of a DELETE for longer.
 STORED_KIND, NOT_STORED_KIND, TOMBSTONE_KIND = 0, 1, 3
@@ -145,19 +144,9 @@ def has_rows(connection: sqlite3.Connection) -> bool:
     return connection.execute("SELECT 1 FROM requests LIMIT 1").fetchone() is not None
 
 
-def is_nearly_full(connection: sqlite3.Connection) -> bool:
-    names = "page_count", "freelist_count", "max_page_count"
-    page_count, free_count, max_count = (int(connection.execute(f"PRAGMA {name}").fetchone()[0]) for name in names)
-    return page_count - free_count > MAX_USED_FRACTION * max_count
-
-
-def list_rows(
-    connection: sqlite3.Connection, after_number: int, only_unfinished: bool, only_tombstones: bool
-) -> list[tuple[int, str, str]]:
+def list_rows(connection: sqlite3.Connection, after_number: int, only_unfinished: bool) -> list[tuple[int, str, str]]:
     """Return the change number, the id and the holders of each row in the next page."""
-    condition = f"AND kind NOT IN ({STORED_KIND}, {NOT_STORED_KIND})" if only_tombstones else ""
-    if only_unfinished:
-        condition = f"AND kind IN ({STORED_KIND}, {NOT_STORED_KIND}) AND finished_at IS NULL"
+    condition = f"AND kind IN ({STORED_KIND}, {NOT_STORED_KIND}) AND finished_at IS NULL" if only_unfinished else ""
     query = (
         f"SELECT change_number, CAST(request_id AS TEXT), CAST(holders AS TEXT), {_ROW_BYTES} FROM requests "
         f"WHERE change_number > ? {condition} ORDER BY change_number LIMIT {PAGE_ROW_COUNT}"
