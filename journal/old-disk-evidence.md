@@ -11,7 +11,7 @@ missed it. Three fixes for "missed" ([rollback](bugs/rollback-to-format-4.md), [
 | Is the row too recent for a dropped tombstone? | The group's time minus its horizon, and the latest wall clock of all entry nodes | The row is withheld |
 | Is the group's request with this key the same one? | Equal nonces, an imported id, or close creation times | The row is withheld, and changes nothing |
 | Has the import group every register? | Its view is open | A row that has expired by the wall clock is erased only if one store was restored, and the group has lost no majority |
-| Did the old cluster run on without this store? | Its roster lists the store as lost | The wall clock and `retention_s` decide, as before |
+| Did the old cluster run on without this store? | Its roster lists the store as lost or drained | The wall clock and `retention_s` decide, as before |
 
 **Rejected.**
 

@@ -80,8 +80,7 @@ def merge_copies(evidence: Evidence, retention_s: float, unix_time: float) -> Me
     lacking_stores = finished_stores | evidence.empty_stores
     erasing_stores = lacking_stores & {store_id for each in candidates for store_id in each.copy.recorded_on}
     outdated_stores = evidence.lost_stores | evidence.retired_stores
-    is_repaired = evidence.copies.keys() <= evidence.lost_stores  # A drain may have left only one other copy.
-    if is_repaired and erasing_stores - outdated_stores and not evidence.silent_stores:
+    if evidence.copies.keys() <= outdated_stores and erasing_stores - outdated_stores and not evidence.silent_stores:
         return EXPIRED_REQUEST  # This depends on no clock, and not on `retention_s`, which may have been shorter.
     if evidence.is_late or unix_time - written_at > lifetime_s:  # Time alone erases nothing: a store must lack the row.
         if erasing_stores:
