@@ -46,8 +46,19 @@ CUT_DURATION_S = 12.0
 MAX_VIOLATION_CHARACTERS = 140
 MAX_TIMELINE_EVENTS = 14
 TIMELINE_MARGIN_S = 2.0  # The first attempt starts before the acceptance.
-PERIOD_S = 10
+PERIOD_S = 20
 REQUEST_EVENTS = ("attempt_started", "attempt_attached", "hedge_abandoned", "request_taken_over")
+MAX_SUMMARY_CHARACTERS = 180
+# The other host's kernel refuses the connection, so no process of the cluster delays the answer.
+PROBE_PROGRAM = """
+import socket, sys, time
+while True:
+    started_at = time.time()
+    with socket.socket() as probe:
+        probe.connect_ex((sys.argv[1], 9))
+    print(started_at, time.time() - started_at, flush=True)
+    time.sleep(0.5)
+"""
 
 
 class Wait(NamedTuple):
@@ -80,16 +91,24 @@ def create_config(options):
     return Config(model=model, stage=StageConfig(4 * context_tokens * options.kv_bytes / 2**20, kv_disk_mib=0))
 
 
+def get_probe_path(directory, site):
+    return directory / f"round-trips-{site}.txt"
+
+
 def start_sites(scenario, options):
     """The links are delayed before any node starts, so that no node has measured a shorter round trip."""
-    cluster = scenario.cluster
+    cluster, network = scenario.cluster, scenario.injector.network
     specs = [cluster.create_entry_spec(site) for site in SITES * ENTRIES_PER_SITE]
     seeds = [spec.address for spec in specs[:SEED_COUNT]]
     stages_per_site = options.pipelines * cluster.config.model.stage_count + 1
     specs += [cluster.create_stage_spec(site=site) for site in SITES * stages_per_site]
     for site, round_trip_s in ROUND_TRIPS_S.items():
-        hosts = [spec.host for spec in specs if spec.site == site]
-        scenario.injector.network.delay_hosts(hosts, LinkConditions(round_trip_s, round_trip_s, 0.0), is_one_site=True)
+        probe_host = network.create_host()
+        hosts = [probe_host, *(spec.host for spec in specs if spec.site == site)]
+        network.delay_hosts(hosts, LinkConditions(round_trip_s, round_trip_s, 0.0), is_one_site=True)
+        command = [*probe_host.command_prefix, sys.executable, "-c", PROBE_PROGRAM, network.create_host().ip_address]
+        with get_probe_path(cluster.root_directory, site).open("wb") as output_file:
+            cluster.process_group.start_process(command, stdout=output_file)
     for spec in specs:
         cluster.start_node(spec, seeds=seeds)
     cluster.wait_until_ready(len(SITES) * options.pipelines)
@@ -159,6 +178,7 @@ def describe_worst_stream(streams, get_wait, events, lost_at):
         for event in select_events(events, *REQUEST_EVENTS)
         if -TIMELINE_MARGIN_S <= event["time"] - wait.started_at <= wait.duration_s
     ]
+    summary = next((event["summary"] for event in select_events(events, "request_finished")), None) or ""
     return {
         "duration_s": round(wait.duration_s, 1),
         "start_s": round(wait.started_at - lost_at),
@@ -166,6 +186,7 @@ def describe_worst_stream(streams, get_wait, events, lost_at):
         "move_count": len(reasons) - len(select_events(events, "hedge_abandoned")),
         "hedge_count": reasons.count("silence"),
         "timeline": ", ".join(timeline[:MAX_TIMELINE_EVENTS]),
+        "summary": summary[:MAX_SUMMARY_CHARACTERS],
     }
 
 
@@ -188,7 +209,22 @@ def measure_cpu_share(history, lost_at):
     return round((last.cpu_seconds - first.cpu_seconds) / (last.time - first.time) / get_core_count(), 2)
 
 
-def summarize_run(history, events):
+def get_period_start(offset_s):
+    return math.floor(offset_s / PERIOD_S) * PERIOD_S
+
+
+def summarize_round_trips(path, lost_at):
+    """Return the longest round trip through a relay, by the start of its period. It includes resends after a drop."""
+    round_trips_s = {}
+    for line in path.read_text().splitlines():
+        started_at, round_trip_s = map(float, line.split())
+        period_start = get_period_start(started_at - lost_at)
+        round_trips_s[period_start] = max(round(round_trip_s, 1), round_trips_s.get(period_start, 0.0))
+    return round_trips_s
+
+
+def summarize_run(directory):
+    history, events = load_results(directory)
     streams, lost_at = history.accepted_streams, history.faults[0].time
     view_changes = select_events(events, "request_log_view_changed")
     group_ids = {event["group_id"] for event in view_changes}
@@ -196,10 +232,13 @@ def summarize_run(history, events):
     refusal_counts = Counter()
     for event in select_events(events, "request_refused"):
         if event["status"] == 503:
-            refusal_counts[math.floor((event["time"] - lost_at) / PERIOD_S) * PERIOD_S] += event["count"]
+            refusal_counts[get_period_start(event["time"] - lost_at)] += event["count"]
     unreachable_ids = {event["node_id"] for event in select_events(events, "advertise_unreachable")}
     return {
         "node_cpu_share": measure_cpu_share(history, lost_at),
+        "round_trips_s": {
+            site: summarize_round_trips(get_probe_path(directory, site), lost_at) for site in ROUND_TRIPS_S
+        },
         "accepted_count": len(streams),
         "longest_gap": describe_worst_stream(streams, find_longest_gap, events, lost_at),
         "longest_first_token": describe_worst_stream(streams, get_first_wait, events, lost_at),
@@ -226,8 +265,8 @@ def main():
     with tempfile.TemporaryDirectory(prefix="stagewire-") as temporary_directory:
         directory = options.output_directory or Path(temporary_directory)
         figures = run_scenario(directory, options)
-        figures |= summarize_run(*load_results(directory))
-    print(json.dumps({"seed": options.seed, "core_count": get_core_count(), **figures}))
+        figures |= summarize_run(directory)
+    print(json.dumps({"seed": options.seed, "core_count": get_core_count(), **figures}, separators=(",", ":")))
     has_violation = any(status == "fail" for status, *_ in figures["verdicts"].values())
     return int(any([has_violation, figures["late_count"], figures["failures"], figures["unexpected_exits"]]))
 
