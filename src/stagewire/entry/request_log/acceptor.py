@@ -321,11 +321,13 @@ class Acceptor:
                 return RowsReply(list({(each.key, each.body_id, each.state): each for each in registers}.values()))
         if isinstance(operation, Publish):  # A store that may not vote still erases at once.
             self._merge_decided(operation.group_id, operation.key, operation.value)
-        # No successor is chosen while a majority has accepted none, so a promise alone refuses only writes.
-        is_refused = state.successor is not None if isinstance(operation, ReadRegister) else state.is_sealed
+        register = self._registers[operation.group_id, operation.key]
+        # No successor is chosen while a majority has accepted none, so a promise alone permits a read. But a tombstone
+        # may be later than this store's vote, and the successor then lacks it.
+        ignores_promise = isinstance(operation, ReadRegister) and register.state != RowState.ERASED
+        is_refused = state.successor is not None if ignores_promise else state.is_sealed
         if is_refused or not self._is_proven(state):
             return None
-        register = self._registers[operation.group_id, operation.key]
         if isinstance(operation, Publish):
             return Done()
         if isinstance(operation, Prepare) and not register.is_decided:
@@ -345,6 +347,8 @@ class Acceptor:
         registers = []
         if vote.successor is not None:
             state.ballot, state.successor = vote.ballot, vote.successor
+            if vote.fences and state.is_installed:
+                self._drop_fenced_values(state, vote.fences)
         else:
             registers = self._list_undecided_registers(state)
         return VoteReply(
@@ -358,6 +362,18 @@ class Acceptor:
             tables.read_digests(self.connection, state, must_cover_rows=vote.successor is None),
             tables.read_watermark_ms(self.connection, state.segment_id, vote.horizon_ms),
         )
+
+    def _drop_fenced_values(self, state: GroupState, fences: Sequence[Register]) -> None:
+        """No value below a fence's ballot can be chosen, but a closed successor would import it as a missed row.
+
+        A staged row refers to the body of the live one, which therefore stays.
+        """
+        group_id = state.view.group_id
+        undecided = self._read_undecided_registers(group_id)
+        staged_keys = {each.key for staged_for, each in undecided if staged_for != tables.LIVE}
+        for fence, register in zip(fences, self.load_registers((group_id, each.key) for each in fences), strict=True):
+            if not register.is_decided and register.ballot < fence.ballot and fence.key not in staged_keys:
+                self._put_register(group_id, Register(fence.key, promise=max(register.promise, fence.ballot)))
 
     def _list_undecided_registers(self, state: GroupState) -> list[Register]:
         """Staged rows are a copy of the sealed view, and may be the last one. They outrank the rows of older views."""
