@@ -1,6 +1,6 @@
 """Lose one of three distant sites on saturated cores, replace it with empty disks, and then cut off another.
 
-    sudo .venv/bin/python benchmarks/congested_sites.py --cores 17  # 105 processes, about 70 GiB
+    sudo .venv/bin/python benchmarks/congested_sites.py --cores 17  # 105 processes, up to 100 GiB
     sudo .venv/bin/python benchmarks/congested_sites.py --source old --pipelines 1 --cores 4
 
 Each site has two entry nodes and a spare. Each pipeline has 15 `chat` streams and one long conversation. The delay
@@ -72,7 +72,7 @@ def parse_options():
     parser.add_argument("--pipelines", type=int, default=4, help="of each site")
     parser.add_argument("--cores", type=int, help="use only this many of the cores in the affinity mask")
     parser.add_argument("--context-tokens", type=int, default=30_000, help="of a conversation's first prompt")
-    parser.add_argument("--activation-bytes", type=int, default=16_384)
+    parser.add_argument("--activation-bytes", type=int, default=32_768)
     parser.add_argument("--kv-bytes", type=int, default=4096, help="of a position on one stage")
     parser.add_argument("--warmup", type=float, default=30, help="seconds of load before the loss")
     parser.add_argument("--timeout", type=float, default=60, help="seconds after the cut until streams count as open")
@@ -182,6 +182,7 @@ def describe_worst_stream(streams, get_wait, events, lost_at):
     return {
         "duration_s": round(wait.duration_s, 1),
         "start_s": round(wait.started_at - lost_at),
+        "is_for_end": wait.started_at >= max(stream.token_times, default=math.inf),  # No token followed it.
         "prompt_tokens": stream.prompt_tokens,
         "move_count": len(reasons) - len(select_events(events, "hedge_abandoned")),
         "hedge_count": reasons.count("silence"),
