@@ -32,6 +32,9 @@ Five earlier runs, with 16 to 64 KiB and 20 s after the cut, agree. 0.5.0 had ga
 42 and 36 s. The later code had gaps of 16, 21 and 26 s, and first tokens after 46, 47 and 66 s (the last with 64 KiB).
 So only the false `advertise_unreachable` has gone. The pauses have not measurably changed.
 
+Two runs of the later code with 81 processes on 10 cores of a shared machine were worse: a prompt still had no token after
+120 s in each, and 11 and 48 streams were open 40 s after the cut.
+
 ## Causes
 
 - **The links queue for seconds, also before the loss.** A probe that no node handles takes 3 to 6 s instead of 0.2 s.
