@@ -21,3 +21,4 @@ healthy calls over, which caused false 429s. An absolute limit of 0.5 s disabled
 **Open.** A stored call still waits if its body is large, or if no probe reaches the frozen node (expected failures).
 
 Allowing for distance alone made the burst of small prompts take 62 s again, because all its probes were slow. Slow probes now also need a failed one: 33 s.
+A third tester found that a distance of 300 ms counted as a stall, so streams behind two load balancers waited 61 s. The shortest round trip is now subtracted.

@@ -7,7 +7,7 @@ import pytest
 
 from stagewire.api.body_reader import SMALL_BODY_BYTES
 from stagewire.client import AsyncClient, StatusError, event_stream, hedging, http_call, liveness
-from stagewire.client.entry_monitor import Entry, Health
+from stagewire.client.entry_monitor import Entry, EntryMonitor, Health
 from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
 from tests.support.transport import wait_until
@@ -183,3 +183,11 @@ async def test_stream_is_not_hedged_while_its_probes_are_late(monkeypatch):
         opening.cancel()
         await asyncio.wait([opening])
         assert len(entries.requests) == 1
+
+
+@pytest.mark.parametrize(("round_trips_s", "expected"), [([0.4, 0.4], True), ([0.001, 0.4, 0.001], False)])
+def test_one_of_several_urls_is_hedged_if_it_is_distant_but_not_if_it_stalls(round_trips_s, expected):
+    entries = [Entry("first"), Entry("second")]
+    for round_trip_s in round_trips_s:
+        entries[0].record_round_trip(round_trip_s)
+    assert EntryMonitor(entries, Mock()).may_hedge(entries[0]) == expected

@@ -261,7 +261,8 @@ class EntryMonitor:
         which is usually a single node.
         """
         now = monotonic()
-        is_stalling = len(self._entries) > 1 and entry.predict_stall_s(now) > MAX_TOLERATED_STALL_S
+        stall_s = entry.predict_stall_s(now) - min(entry.round_trips_s, default=0.0)  # Distance is no stall.
+        is_stalling = len(self._entries) > 1 and stall_s > MAX_TOLERATED_STALL_S
         is_slow = bool(entry.round_trips_s) and entry.round_trips_s[-1] > MAX_NETWORK_ROUND_TRIP_S
         has_failed = now - entry.failed_at < MAX_STALL_MEMORY_S
         return not entry.is_congested and (has_failed or not (is_slow or is_stalling))

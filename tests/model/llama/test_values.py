@@ -363,8 +363,7 @@ def test_integer_may_have_a_point_before_its_exponent(models):
     ],
 )
 def test_string_may_begin_like_any_container(models, schema, text):
-    with expect_symptom():
-        assert generate_argument(models["glm"], schema, text) == ("get", {"a": text})
+    assert generate_argument(models["glm"], schema, text) == ("get", {"a": text})
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the lexer follows a string or a container, not both")
@@ -378,3 +377,16 @@ def test_string_may_begin_like_any_container(models, schema, text):
 def test_string_may_continue_like_any_container(models, schema, text):
     with expect_symptom():
         assert generate_argument(models["glm"], schema, text) == ("get", {"a": text})
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a string that may begin with a brace is too expensive")
+def test_long_bounded_string_may_also_be_an_object(tmp_path):
+    model, schema = create_model(tmp_path, "qwen_coder", []), {"type": ["string", "object"], "maxLength": 400}
+    call = "<tool_call>\n<function=get>\n<parameter=a>\ntext\n</parameter>\n</function>\n</tool_call>"
+    tools = [{"type": "function", "name": "get", "parameters": describe_property(schema)}]
+    with expect_symptom(Exception, "too expensive"):
+        assert generate_value(model, {"tools": tools}, re.findall(r"</?tool_call>|[\s\S]", call)) == (
+            "get",
+            {"a": "text"},
+        )
