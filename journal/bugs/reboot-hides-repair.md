@@ -12,5 +12,7 @@ a reboot of all members, and for a replacement that starts before the loss is de
 
 **Test.** `test_member_reports_a_repair_if_a_reboot_keeps_its_group_from_adding_a_replacement`.
 
-**Cost.** If a majority is lost during a scale-up, the members of the groups that had not changed yet fail `/health` until it returns or
-is forgotten.
+**What failed.** Applied to every blocked group, that rule took the lone survivor of a lost majority out of service beside new nodes, although it
+could accept prompts. It now needs a majority that answers, as after a reboot (`test_lone_survivor_passes_after_a_restart_beside_new_nodes`).
+
+**Remains.** A survivor that restarts after the loss of a majority passes `/health`, although the new nodes have copied nothing. `status` reports it.

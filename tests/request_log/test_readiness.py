@@ -103,3 +103,15 @@ def test_client_keeps_its_streams_on_the_node_that_reports_a_repair():
     body = b'{"reason": "request_log_repairing", "pipeline_status": "ready"}'
     assert parse_health(503, body) is Health.HEALTHY
     assert parse_health(503, body.replace(b"request_log_repairing", b"entry_node_syncing")) is Health.RESUME_ONLY
+
+
+def test_lone_survivor_passes_after_a_restart_beside_new_nodes():
+    with LogCluster() as cluster:
+        nodes = cluster.start().nodes
+        for shard in range(8):
+            nodes[0].complete_request(next(generate_keys(shard)))
+        for node in nodes:
+            node.process.kill()
+        survivor, *_ = cluster.restart_node(nodes[0]), cluster.start_node(), cluster.start_node()
+        cluster.world.run_for(15)
+        assert not survivor.log.readiness.reports_repair()

@@ -56,7 +56,8 @@ class ReadinessMonitor:
         if any(self._stores.has_lost_store(each.store_id, peer.discovered_at) for each in view.members):
             return True
         member = peer.create_member()
-        return member in choose_members(view.shard, (*view.members, member))
+        has_rebooted_majority = len(view.members) - len(self._groups.list_missing_members(view)) >= view.majority
+        return has_rebooted_majority and member in choose_members(view.shard, (*view.members, member))
 
     def _update_repair_state(self) -> None:
         """A store that is alive but late, as behind a saturated link, interrupts a repair and does not end it."""
