@@ -22,3 +22,4 @@ healthy calls over, which caused false 429s. An absolute limit of 0.5 s disabled
 
 Allowing for distance alone made the burst of small prompts take 62 s again, because all its probes were slow. Slow probes now also need a failed one: 33 s.
 A third tester found that a distance of 300 ms counted as a stall, so streams behind two load balancers waited 61 s. The shortest round trip is now subtracted.
+The overlapping hedges also left a reference cycle that kept each stream's body, so the proxy grew by 45 MiB in 168 streams of 1 MiB.

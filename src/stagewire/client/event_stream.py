@@ -267,6 +267,7 @@ class EventStream:
             response = await run_with_hedge(send_original(), hedge)
             return response
         finally:
+            body = None  # The cancelled hedge may keep `send_hedge` until the next garbage collection.
             for each in accepted_hedges:
                 if each is not response:
                     each.close()

@@ -52,9 +52,10 @@ async def repeat_hedge(send: Callable[[], Awaitable[T | None]], interval_s: floa
         except CONNECTION_ERRORS as error:
             release_frames(error)
 
+    # A cancellation inside the group leaves a reference cycle, which would keep the request's body.
+    await asyncio.sleep(max(interval_s, min_delay_s))
     async with asyncio.TaskGroup() as group:
         tasks: list[asyncio.Task[None]] = []
-        await asyncio.sleep(max(interval_s, min_delay_s))
         while not result.done():
             tasks = [*(task for task in tasks if not task.done()), group.create_task(send_once())]
             await asyncio.wait([result], timeout=interval_s)
