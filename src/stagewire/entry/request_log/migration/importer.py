@@ -182,6 +182,8 @@ class Importer:
 
     async def _is_key_reused(self, key: str, deletion: Outcome, copies: dict[StoreId, OldCopy]) -> bool:
         """Return whether a request with the id `key` was created after the tombstone of `deletion` had ended."""
+        if not deletion.finished_at:
+            return False
         ended_at = deletion.finished_at + MIN_DELETION_LIFETIME_S
         records = [copy.record for copy in copies.values()]
         if self._stores.get_latest_unix_time() > ended_at:
